@@ -18,7 +18,8 @@ import psutil
 import streamscale
 from streamscale.cluster.config import PoolProviderConfig
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.program import load_job, read_program
+from streamscale.submission.key_signatures import build_job_graph
+from streamscale.submission.program import load_job, read_program
 from tests.support.cluster import run_command, start_cluster
 
 RUN_COUNT = 5
@@ -59,7 +60,7 @@ def main(job_count):
         line_count = sum(path.read_text().count("\n") for path in Path("library").rglob("*.py"))
         measure_command(f"submit, {line_count} shipped lines", "submit", "large.py", "--name=large-{index}")
         program, client = read_program(Path("job.py"), {}), cluster.create_client()
-        request = SubmitRequest(graph=load_job(program).build_graph(), program=program)
+        request = SubmitRequest(graph=build_job_graph(load_job(program)), program=program)
         controller, started_s = psutil.Process(cluster.controllers[0].get_pid()), time.monotonic()
 
         def add_job(index):

@@ -37,11 +37,11 @@ from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.api import API_PREFIX
 from streamscale.cluster.config import PoolProviderConfig
 from streamscale.cluster.controller.leader import MAX_HISTORY_WRITES_PER_S
-from streamscale.cluster.coordinator import garbage_process
+from streamscale.cluster.coordinator.service import garbage_process
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.protocol import JobProgram
+from streamscale.protocol.worker import JobProgram
 from streamscale.scheduler.demand import GroupDemand
 from streamscale.storage.factory import open_store
 from tests.support.cluster import run_command

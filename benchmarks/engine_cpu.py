@@ -15,7 +15,7 @@ from unittest import mock
 import tomli_w
 
 from streamscale import get_context
-from streamscale.engine.protocol import EpochDone
+from streamscale.protocol.worker import EpochDone
 from streamscale.scenario.reader import read_scenario
 from streamscale.scenario.synthetic.clock import RunClock
 from streamscale.scenario.synthetic.definition import RunParameters, build_program

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from streamscale import Job
 from streamscale.connectors import JsonLinesSource
-from streamscale.engine.protocol import EpochDone
+from streamscale.protocol.worker import EpochDone
 from tests.support.workers import WorkerHarness
 
 RECORD_COUNT = 200_000

@@ -19,7 +19,7 @@ from streamscale import Batch, OutputPart
 from streamscale.cluster.metadata.base import MetadataUnavailableError
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.connectors import JsonLinesSource, PostgresSink
-from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.sources.operator import SourceReader
 from streamscale.scenario.bench import request_log
 from streamscale.scenario.bench.wrapping import wrap_modules
 from streamscale.storage import hedging

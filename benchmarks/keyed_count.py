@@ -16,7 +16,7 @@ from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.reader import CommitReader, read_output
 from streamscale.cluster.config import NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
-from streamscale.engine.encoding import decode_batch
+from streamscale.records.encoding import decode_batch
 from streamscale.storage.factory import open_store
 from tests.support.cluster import submit_file
 

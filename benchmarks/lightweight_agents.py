@@ -23,11 +23,11 @@ from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.node_protocol import HEARTBEAT_INTERVAL_S, AgentHello
 from streamscale.cluster.records import NodeRecord
 from streamscale.cluster.roles import PYTHON_GC_THRESHOLD
-from streamscale.engine import protocol
-from streamscale.engine.deploy_bases import DeployBases
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.logs import configure_logging
+from streamscale.protocol import worker as protocol
+from streamscale.protocol.deploy_bases import DeployBases
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.factory import open_store
 

@@ -23,7 +23,7 @@ from unittest import mock
 import numpy as np
 
 from streamscale.checkpoint.manifest import JobCommit
-from streamscale.cluster.coordinator.shard_runner import ShardEnvironment, ShardRunner
+from streamscale.cluster.coordinator.service.shard_runner import ShardEnvironment, ShardRunner
 from streamscale.storage.factory import open_store
 from streamscale.transport.proxy import TcpProxy
 from tests.support.cluster import CountingJob, run_command, start_cluster, start_command, verify_counts, wait_for_state

@@ -19,9 +19,9 @@ from streamscale.cluster import node_protocol
 from streamscale.cluster.coordinator.core import INTERNAL_ERROR, CoordinatorCore
 from streamscale.cluster.coordinator.states import Prefetching
 from streamscale.cluster.records import JobRecord, ProgramRef, RescaleRequest, get_bounds
-from streamscale.engine.protocol import EpochDone, KeyGroupLoad, Prefetch, Prefetched, StartEpoch
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.protocol.worker import EpochDone, KeyGroupLoad, Prefetch, Prefetched, StartEpoch
 from streamscale.scheduler.demand import NodeCapacity
 
 AGENT_COUNT, SLOT_COUNT, GROUP_COUNT, SEGMENTS_PER_SUBTASK = 750, 4, 20, 12

@@ -4,8 +4,8 @@ import math
 from collections import defaultdict
 from collections.abc import Mapping
 
-from streamscale.cluster.coordinator.origin_cost import OriginCost
-from streamscale.engine.protocol import EpochDone
+from streamscale.cluster.coordinator.epochs.origin_cost import OriginCost
+from streamscale.protocol.worker import EpochDone
 
 INITIAL_RECORD_LIMIT = 64
 MAX_RECORD_LIMIT = 120_000  # per worker; it bounds an epoch's memory

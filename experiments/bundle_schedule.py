@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from streamscale.cluster.agent.bundler import Bundler
-from streamscale.engine.protocol import EpochDone
+from streamscale.protocol.worker import EpochDone
 
 TICK_COUNT = 3000  # one per second
 JOBS = ("a", "b", "c", "d")  # each has its own coordinator

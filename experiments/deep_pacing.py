@@ -11,9 +11,9 @@ import random
 import statistics
 from collections import Counter, defaultdict
 
-from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
 from streamscale.cluster.report_merging import ReportMerger
-from streamscale.engine.protocol import EpochDone, OriginReport
+from streamscale.protocol.worker import EpochDone, OriginReport
 
 # Each group's upstream group, and its cost per source event.
 GROUPS = [(None, 18), (0, 19), (1, 33), (2, 24)]

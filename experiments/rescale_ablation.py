@@ -13,7 +13,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 LAZY_RESTORE = [("cluster/coordinator/transitions.py", "lazy_restore=False", "lazy_restore=True")]
-KEEP_LOCAL_STATE = [("cluster/coordinator/launch.py", "if self._is_restart or ", "if ")]
+KEEP_LOCAL_STATE = [("cluster/coordinator/recovery/launch.py", "if self._is_restart or ", "if ")]
 CONTIGUOUS_RANGES = [
     ("graph/balancing.py", "if previous is None or ", "if True or "),
     ("graph/balancing.py", "(key_group_count) % len(targets)", "(key_group_count) * len(targets) // key_group_count"),

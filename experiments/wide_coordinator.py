@@ -21,8 +21,8 @@ from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef
 from streamscale.cluster.config import NodeSize, PoolProviderConfig
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine import protocol
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.protocol import worker as protocol
 from streamscale.scheduler.demand import GroupDemand, NodeCapacity
 from streamscale.transport.certificates import create_certificates
 

@@ -9,8 +9,8 @@ from collections import deque
 
 import numpy as np
 
-from streamscale.cluster.coordinator.pacing import EpochPacer
-from streamscale.engine.protocol import EpochDone, OriginReport
+from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
+from streamscale.protocol.worker import EpochDone, OriginReport
 
 WORKER_COUNTS = (240, 250, 440, 310, 430, 480, 420, 300)
 RECORDS_PER_EVENT = (1, 1, 1, 1, 1.9, 1.14, 0.68, 0.2)

@@ -8,7 +8,7 @@
 - **Test:** `tests/engine/worker/test_in_band_order.py` and `tests/cluster/coordinator/test_ceilings.py`.
 - **Cost:** See below.
 
-[Two](time-merge.md) [designs](time-merge-flushes.md) held records in the middle of the graph. This one holds and stores nothing:
+[Two](time-merge.md) [designs](bugs/time-merge-flushes.md) held records in the middle of the graph. This one holds and stores nothing:
 
 | Earlier regression | Why it cannot recur |
 | --- | --- |
@@ -42,7 +42,7 @@ Each figure is one run on a busy 32-core machine.
 | The same for 7 s of timers that a quiet partition releases every 25 s | 4, 5.1 s | 4, 6.8 s |
 
 - The related sources pause while results fire over several epochs, so all their branches wait.
-- Until 10 s after [a replay](jump-wait-in-a-recovery.md), the sources pause before an unconfirmed jump.
+- Until 10 s after [a replay](bugs/jump-wait-in-a-recovery.md), the sources pause before an unconfirmed jump.
 - A record that is more than `max_delay_s` out of order is late one epoch sooner.
 - Each epoch has one more exchange among the readers, and one message from each reader to each worker of these operators. No wide job was measured.
 

@@ -9,6 +9,6 @@
   key's fields (`function_slices.py`), and each input is compared. A graph without descriptions counts as changed unless the
   program is the same; `submit` and `rollback` supply them by running the stored code. Changes in the input, in a library or in an
   external lookup remain undetectable.
-- **Test:** `tests/engine/test_key_edits.py`, `tests/cli/test_earlier_clients.py`.
+- **Test:** `tests.submission.test_key_edits.py`, `tests/cli/test_earlier_clients.py`.
 - **Cost:** More harmless edits need `--keep-state`, which the refusal now names first. A client of 0.4 or earlier needs it for
   every change of a stateful job.

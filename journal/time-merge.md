@@ -64,4 +64,4 @@ Seed 1009, without merges, had no wrong output. The changed jobs were not run wi
 The revert also removes the other fixes of 558f8ad, which should return on their own: idle timeouts across rollbacks, windows that close early beside a
 fast clock after a rollback, and a summary's transit delay in freshness.
 
-[The second design](time-merge-flushes.md) followed, and was undone too.
+[The second design](bugs/time-merge-flushes.md) followed, and was undone too.

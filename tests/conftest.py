@@ -7,10 +7,12 @@ import pytest
 import uvloop
 
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
+from streamscale.engine.event_time import series_times
 from streamscale.storage.factory import open_store
 from tests.support.known_issues import read_known_issue_titles
 from tests.support.services import MinioServer, PostgresServer
 from tests.support.tools import extend_path
+from tests.support.workers import WorkerHarness
 
 
 def pytest_configure():
@@ -43,7 +45,7 @@ def pytest_runtest_makereport(item, call):
     if not (marker and was_executed and hasattr(report, "wasxfail")):
         return fail_if_skipped(report)
     if report.wasxfail not in read_known_issue_titles():
-        mark_as_failed(report, f"xfail reason {report.wasxfail!r} is not a title in the README's known issues")
+        mark_as_failed(report, f"xfail reason {report.wasxfail!r} is not a title in docs/known-issues.md")
     return report
 
 
@@ -112,3 +114,26 @@ def postgres_server():
 def postgres_dsn(postgres_server):
     """An empty database."""
     return postgres_server.create_database()
+
+
+@pytest.fixture
+def start_workers(tmp_path):
+    """Return a function that deploys the job that build_job returns."""
+    harnesses = []
+
+    def deploy_job(build_job, parallelism=2, seed=0):
+        directory = tmp_path / str(len(harnesses))
+        directory.mkdir()
+        harnesses.append(harness := WorkerHarness(build_job, directory, seed))
+        harness.deploy(harness.build_assignment(parallelism))
+        return harness
+
+    yield deploy_job
+    for harness in harnesses:
+        harness.close()
+
+
+@pytest.fixture
+def immediate_confirmation(monkeypatch):
+    """Let a jump in event time at the end of a partition move its watermark at once."""
+    monkeypatch.setattr(series_times, "CONFIRMATION_TIMEOUT_S", 0.0)

@@ -7,7 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.support.known_issues import README_PATH, read_known_issue_titles
+from tests.support.known_issues import read_known_issue_titles
 
 TEST_DIRECTORY = Path(__file__).parent
 SAMPLE_TESTS = """
@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 from tests.support import known_issues
 
-known_issues.README_PATH = Path("README.md")
+known_issues.PAGE_PATH = Path("known-issues.md")
 
 @pytest.fixture
 def broken_fixture(): raise OSError
@@ -45,11 +45,13 @@ def test_imperative(): pytest.xfail("Listed bug")
 def test_only_an_executed_test_of_a_known_issue_is_an_expected_failure(tmp_path):
     shutil.copy(TEST_DIRECTORY / "conftest.py", tmp_path)
     (tmp_path / "test_sample.py").write_text(SAMPLE_TESTS)
-    (tmp_path / "README.md").write_text("\n## Known issues\n- **Listed bug.** Text\n## Next\n- **Other section.** Text")
+    (tmp_path / "known-issues.md").write_text(
+        "# Known issues\n- **Listed bug.** Text\n## Next\n- **Other section.** Text"
+    )
     result = subprocess.run(
         [sys.executable, "-m", "pytest", "-q", "-rx", "--tb=no"],
         cwd=tmp_path,
-        env=os.environ | {"PYTHONPATH": str(README_PATH.parent)},
+        env=os.environ | {"PYTHONPATH": str(TEST_DIRECTORY.parent)},
         capture_output=True,
         text=True,
     )

@@ -3,12 +3,12 @@ import json
 import msgspec
 import pytest
 
-from streamscale.engine.program import format_job_traceback, load_job
-from streamscale.engine.protocol import JobProgram
 from streamscale.engine.worker.failures import describe_failure
 from streamscale.error_messages import describe_error
 from streamscale.errors import InvalidInputError
+from streamscale.protocol.worker import JobProgram
 from streamscale.redaction import filter_json, mark_private, redact_text, reveal_text
+from streamscale.submission.program import format_job_traceback, load_job
 
 
 @pytest.mark.parametrize(

@@ -86,7 +86,7 @@ wrap_on_import(
         "streamscale.engine.worker.slot_budget": {"SlotBudget.charge_busy_time": trace_budget},
         "streamscale.scenario.synthetic.costs": {"consume_cpu": trace_synthetic_work},
         "streamscale.cluster.agent.node": {"Node.queue_metrics": trace_result(lambda *_: add_event("agent"))},
-        "streamscale.cluster.coordinator.epochs": {
+        "streamscale.cluster.coordinator.epochs.acknowledgements": {
             "EpochTracker.open_epoch": trace_result(record_start),
             "EpochTracker.add_report": trace_result(record_completion),
         },

@@ -18,8 +18,8 @@ from streamscale import Batch
 from streamscale.engine.operators.keyed import RecordKeyedOperator
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
-from streamscale.engine.ordering import order_fired_records
-from streamscale.engine.protocol import EpochWatermark
+from streamscale.protocol.worker import EpochWatermark
+from streamscale.records.ordering import order_fired_records
 
 CHECKPOINT_COUNT = 60
 

@@ -14,7 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.state.measure_store import ALL_KEY_GROUPS, KEY_GROUP_COUNT, CountingJob
-from streamscale.engine.protocol import COPY_PART_BYTES
+from streamscale.protocol.worker import COPY_PART_BYTES
 
 CHECKPOINT_COUNT = 100
 SURVIVOR_COUNT = 16

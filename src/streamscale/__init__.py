@@ -4,9 +4,9 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from streamscale.engine.public import *  # noqa: F403
+    from streamscale.api.public import *  # noqa: F403
 else:
 
     def __getattr__(name: str) -> object:
         # Deferred, so that commands which do not load a job start without NumPy.
-        return getattr(importlib.import_module("streamscale.engine.public"), name)
+        return getattr(importlib.import_module("streamscale.api.public"), name)

@@ -3,9 +3,9 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.lightweight_agents import GRAPH, StubWorker
-from streamscale.engine import protocol
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import describe_change
+from streamscale.protocol import worker as protocol
 
 
 @pytest.mark.parametrize("has_base", [True, False])

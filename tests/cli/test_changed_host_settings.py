@@ -6,9 +6,10 @@ import pytest
 from streamscale.cli.job_loading import rebuild_previous_graph
 from streamscale.cluster.controller.compatibility import find_data_losses
 from streamscale.cluster.submission import StoredSubmission
-from streamscale.engine.program import load_job
-from streamscale.engine.protocol import JobProgram
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol.worker import JobProgram
+from streamscale.submission.key_signatures import build_job_graph
+from streamscale.submission.program import load_job
 
 CODE = """
 import os
@@ -35,7 +36,7 @@ CASES = [
 def test_changed_setting_is_a_key_change(monkeypatch, operators, signature, origin, field, expected_kinds):
     monkeypatch.setenv("KEY_FIELD", field)
     job = load_job(program := JobProgram("job.py", CODE.format(operators)))
-    new_graph, graph = job.build_graph(), msgspec.to_builtins(job.build_topology())
+    new_graph, graph = build_job_graph(job), msgspec.to_builtins(job.build_topology())
     graph["operators"][-1].update(key_signatures=[("events", signature)], key_origins=[("events", origin)])
     stored = StoredSubmission(
         program=program, graph=msgspec.convert(graph, JobGraph), included_paths=(), excluded_names=()

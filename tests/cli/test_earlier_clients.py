@@ -3,7 +3,6 @@
 from contextlib import contextmanager
 from unittest import mock
 
-from streamscale import Job
 from tests.cli.test_upgrades import JOB, cluster, project  # noqa: F401
 
 # ruff: noqa: F811
@@ -13,7 +12,7 @@ REKEYED_JOB = JOB.replace("events.process", "events.key_by('amount').process")
 
 @contextmanager
 def use_earlier_client():
-    with mock.patch.object(Job, "build_graph", Job.build_topology):
+    with mock.patch("streamscale.submission.key_signatures.describe_operator_keys", return_value={}):
         yield
 
 

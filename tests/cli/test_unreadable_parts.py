@@ -4,9 +4,9 @@ import pytest
 
 from streamscale.checkpoint import output_stream
 from streamscale.cli.read import _print_output
-from streamscale.engine.batch import Batch
-from streamscale.engine.encoding import encode_batch
 from streamscale.errors import ClusterUnavailableError
+from streamscale.records.batch import Batch
+from streamscale.records.encoding import encode_batch
 from tests.support.unreadable_parts import encode_unreadable_part
 
 

@@ -4,8 +4,8 @@ import pytest
 
 from streamscale.cli.job_loading import rebuild_previous_graph
 from streamscale.cluster.submission import StoredSubmission
-from streamscale.engine.program import load_job
-from streamscale.engine.protocol import JobProgram
+from streamscale.protocol.worker import JobProgram
+from streamscale.submission.program import load_job
 
 MODULE = "import dataclasses\n@dataclasses.dataclass\nclass Account:\n    total: int = 0\n"
 CODE = """

@@ -10,7 +10,7 @@ from contextlib import closing
 import duckdb
 import pytest
 
-from tests.engine.connectors.test_file_rotation import compress_file
+from tests.connectors.test_file_rotation import compress_file
 from tests.support.black_box import Cluster
 from tests.support.cluster import start_cluster, submit_file, wait_for_state
 from tests.support.waiting import wait_until

@@ -1,6 +1,6 @@
 from streamscale.cluster.report_merging import ReportMerger
-from streamscale.engine.protocol import DueRange, EpochDone, EpochWatermark, KeyGroupLoad, OriginReport, SourceTime
 from streamscale.graph.watermark import Watermark
+from streamscale.protocol.worker import DueRange, EpochDone, EpochWatermark, KeyGroupLoad, OriginReport, SourceTime
 
 
 def build_report(*values):

@@ -11,7 +11,7 @@ from confluent_kafka import TopicCollection
 from confluent_kafka.admin import AdminClient
 
 from streamscale.transport.proxy import TcpProxy
-from tests.engine.connectors.test_kafka import MockBroker
+from tests.connectors.test_kafka import MockBroker
 from tests.support.services import run_sql
 
 KEY_COUNT = 20

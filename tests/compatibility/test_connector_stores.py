@@ -32,7 +32,7 @@ def compute_window_totals():
     return sorted((*window, total) for window, total in totals.items())
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4, 5])
 def test_job_resumes_from_its_source_positions_and_sink_cursors(tmp_path, postgres_dsn, format_version):
     shutil.unpack_archive(ARCHIVE_DIRECTORY / f"format-{format_version}-connectors.tar.gz", tmp_path)
     run_sql(postgres_dsn, (tmp_path / "postgres.sql").read_text())

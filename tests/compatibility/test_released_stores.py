@@ -18,7 +18,7 @@ EVENT_COUNT = 2 * STORED_EVENT_COUNT
 WINDOW_MS = WINDOW_SIZE_S * 1000
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
 def cluster_directory(request, tmp_path):
     directory = tmp_path / "cluster"
     shutil.unpack_archive(ARCHIVE_DIRECTORY / f"{request.param}.tar.gz", directory)

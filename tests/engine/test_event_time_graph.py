@@ -5,7 +5,7 @@ import pytest
 
 from streamscale import Job
 from streamscale.connectors import JsonLinesSource
-from streamscale.engine.event_time import find_related_sources, find_timer_delays_ms
+from streamscale.engine.event_time.graph_order import find_related_sources, find_timer_delays_ms
 
 
 def add_source(job, name, max_delay_s=0):

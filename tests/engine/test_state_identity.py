@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 from dateutil import tz
 
-from tests.engine.test_values import Point, store_value
+from tests.records.test_values import Point, store_value
 
 Quality = StrEnum("Quality", ["HIGH"])
 

@@ -4,7 +4,7 @@ from unittest import mock
 import pytest
 
 from streamscale.cluster.controller import successor
-from streamscale.cluster.coordinator.freshness import FreshnessTracker
+from streamscale.cluster.coordinator.epochs.freshness import FreshnessTracker
 from tests.cluster.controller.test_successor import disconnect_metadata, run_controllers, wait_for_readiness
 from tests.cluster.coordinator.test_freshness import record_checkpoint
 from tests.support.reported_jobs import send_request

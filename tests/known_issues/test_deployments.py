@@ -8,7 +8,7 @@ from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log_head import write_head
 from streamscale.cluster.metadata.base import MetadataUnavailableError
 from tests.checkpoint.logs import SHARD, commit_epochs, get_entry_path
-from tests.engine.test_key_edits import KEY, list_changed_operators
+from tests.submission.test_key_edits import KEY, list_changed_operators
 from tests.support.manifest_log import take_over_log
 from tests.support.metadata import open_store
 

@@ -9,14 +9,14 @@ from unittest import mock
 
 import pytest
 
-from streamscale.engine.connectors import followed_file, input_directory
-from streamscale.engine.connectors.base import InputDeletedError
-from streamscale.engine.context import get_context
-from tests.engine.connectors.test_file_archives import combine_hourly_files
-from tests.engine.connectors.test_file_copies import RotatedLog, start_log
-from tests.engine.connectors.test_file_losses import get_warnings, read_all_ids
-from tests.engine.connectors.test_initial_files import submit_job  # noqa: F401
-from tests.engine.connectors.test_saved_files import restart_without_descriptors
+from streamscale.api.connectors import InputDeletedError
+from streamscale.api.context import get_context
+from streamscale.connectors.files import followed_file, input_directory
+from tests.connectors.test_file_archives import combine_hourly_files
+from tests.connectors.test_file_copies import RotatedLog, start_log
+from tests.connectors.test_file_losses import get_warnings, read_all_ids
+from tests.connectors.test_initial_files import submit_job  # noqa: F401
+from tests.connectors.test_saved_files import restart_without_descriptors
 
 
 @pytest.fixture(autouse=True)

@@ -5,10 +5,10 @@ import time
 
 import pytest
 
-from streamscale.engine.context import get_context
-from tests.engine.connectors.test_file_copies import RotatedLog, remove_timeouts  # noqa: F401
-from tests.engine.connectors.test_file_losses import read_all_ids
-from tests.engine.connectors.test_initial_files import submit_job  # noqa: F401
+from streamscale.api.context import get_context
+from tests.connectors.test_file_copies import RotatedLog, remove_timeouts  # noqa: F401
+from tests.connectors.test_file_losses import read_all_ids
+from tests.connectors.test_initial_files import submit_job  # noqa: F401
 
 
 @pytest.mark.xfail(reason="Rotations before the first listing can be misjudged", strict=True, raises=AssertionError)

@@ -1,6 +1,6 @@
 import pytest
 
-from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.sources.operator import SourceReader
 from streamscale.graph.watermark import NO_WATERMARK_MS
 from tests.engine.operators.test_in_band_progress import OWNED, run_epoch
 from tests.support.watermark_job import SeriesSource

@@ -2,7 +2,7 @@
 
 import pytest
 
-from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
 from streamscale.scenario.simulator.run import Simulation
 from tests.cluster.coordinator.pipeline_model import PipelineModel
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job

@@ -5,8 +5,8 @@ from unittest import mock
 import pytest
 
 from streamscale.connectors import KafkaSource
-from streamscale.engine.operators.source import SourceReader
-from tests.engine.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
+from streamscale.engine.sources.operator import SourceReader
+from tests.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
 from tests.engine.operators.test_in_band_progress import OWNED, run_shared_epoch
 from tests.engine.operators.test_source import build_merging_reader, propose_cut
 from tests.support.scripted_broker import PartitionLog, ScriptedBroker
@@ -15,7 +15,7 @@ from tests.support.waiting import wait_until
 
 @pytest.mark.xfail(reason="A long Kafka broker outage breaks the merge", strict=True)
 def test_merge_keeps_its_order_through_a_long_outage(monkeypatch):
-    monkeypatch.setattr("streamscale.engine.operators.source_merge.time", clock := mock.Mock())
+    monkeypatch.setattr("streamscale.engine.sources.merge.time", clock := mock.Mock())
     source, reader = build_merging_reader(a=[1], b=[2])
     records = []
     for epoch, blocked in enumerate([{"a": "no leader"}, {"a": "no leader"}, {}], 1):
@@ -51,7 +51,7 @@ def test_recreated_topic_with_a_gap_at_the_only_known_offset_is_read_from_its_st
 
 @pytest.mark.xfail(reason="An added Kafka partition's first records can be late", strict=True, raises=AssertionError)
 def test_watermark_does_not_pass_the_records_of_an_undiscovered_partition(monkeypatch):
-    monkeypatch.setattr("streamscale.engine.connectors.kafka_monitor.REFRESH_INTERVAL_S", 3600)
+    monkeypatch.setattr("streamscale.connectors.kafka.monitor.REFRESH_INTERVAL_S", 3600)
     with closing(ScriptedBroker(1)) as broker:
         connector = KafkaSource(broker.servers, "events", time="index", time_format="s", max_delay_s=1)
         readers, epochs = [SourceReader(connector, 0, ["events-0"], {}, OWNED)], itertools.count(1)

@@ -3,13 +3,13 @@ import re
 
 import pytest
 
+from streamscale.api.sink_repair import KEEP_PREFIX
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.connectors import JsonLinesSink
-from streamscale.engine.sink_repair import KEEP_PREFIX
-from tests.engine.connectors.test_file_cursors import consume_ids
-from tests.engine.connectors.test_kept_files import RESTORED_LINEAGE, publish_epochs
-from tests.engine.connectors.test_publisher import create_publisher, publish_ids, variables  # noqa: F401
-from tests.engine.connectors.test_rewind_plan import LOST, build_restored_lineage, request_rewind
+from tests.connectors.test_file_cursors import consume_ids
+from tests.connectors.test_kept_files import RESTORED_LINEAGE, publish_epochs
+from tests.connectors.test_publisher import create_publisher, publish_ids, variables  # noqa: F401
+from tests.connectors.test_rewind_plan import LOST, build_restored_lineage, request_rewind
 
 
 @pytest.mark.xfail(reason="A rewind cannot withdraw part of a commit", strict=True, raises=AssertionError)

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.engine.test_key_edits import EVENT, MAP, WINDOW, list_changed_operators
+from tests.submission.test_key_edits import EVENT, MAP, WINDOW, list_changed_operators
 
 
 @pytest.mark.xfail(

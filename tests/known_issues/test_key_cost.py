@@ -5,14 +5,13 @@ import time
 import pytest
 
 from streamscale import Job
-from streamscale.engine.protocol import MetricsReport
 from streamscale.engine.worker import meter, runtime
-from tests.engine.conftest import start_workers  # noqa: F401
+from streamscale.protocol.worker import MetricsReport
 from tests.support.workers import ListSource
 
 
 @pytest.mark.xfail(reason="A key with slow records keeps a job moving", raises=AssertionError, strict=True)
-def test_key_group_with_most_of_the_busy_time_is_reported(start_workers, monkeypatch):  # noqa: F811
+def test_key_group_with_most_of_the_busy_time_is_reported(start_workers, monkeypatch):
     def process_record(record, context):
         if record["value"] == 0:
             time.sleep(0.1)

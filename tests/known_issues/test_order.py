@@ -2,8 +2,7 @@
 
 import pytest
 
-from streamscale.engine.connectors.event_clock import EventClock
-from tests.engine.conftest import immediate_confirmation, start_workers  # noqa: F401
+from streamscale.connectors.event_clock import EventClock
 from tests.engine.worker.test_in_band_order import add_window_results, clock, run_live_and_replay, start_run  # noqa: F401
 from tests.engine.worker.test_total_order import MergedSource
 
@@ -16,13 +15,13 @@ LATE_KEY = pytest.mark.xfail(
 @pytest.mark.xfail(
     reason="Equal times in different partitions can swap in a replay", strict=True, raises=AssertionError
 )
-def test_replay_keeps_the_order_of_equal_times(start_workers):  # noqa: F811
+def test_replay_keeps_the_order_of_equal_times(start_workers):
     live, replay = run_live_and_replay(start_workers, [("q", 1000), ("p", 1000)], lambda stream: stream)
     assert replay == live
 
 
 @pytest.mark.xfail(reason="A silent partition or a fast clock can reorder results", strict=True, raises=AssertionError)
-def test_results_have_one_order_beside_a_record_ahead_of_the_clock(start_workers, monkeypatch):  # noqa: F811
+def test_results_have_one_order_beside_a_record_ahead_of_the_clock(start_workers, monkeypatch):
     """The clock has passed all records only when the replay starts."""
     clock_times_ms = iter([1500, 30_000])
 
@@ -50,7 +49,7 @@ def test_result_precedes_the_record_after_a_gap_in_a_recent_backlog(start_worker
 
 
 @pytest.mark.parametrize("sorts_first", [pytest.param(True, marks=LATE_KEY), False])
-def test_sorted_records_keep_their_order_under_a_new_key(start_workers, monkeypatch, sorts_first):  # noqa: F811
+def test_sorted_records_keep_their_order_under_a_new_key(start_workers, monkeypatch, sorts_first):
     def add_operators(stream):
         if sorts_first:
             return stream.sort_by_time("sort").key_by(lambda _: "all")

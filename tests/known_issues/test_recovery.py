@@ -8,8 +8,8 @@ from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.manifest import JobCommit
 from streamscale.cluster.coordinator.core import CoordinatorCore
-from streamscale.cluster.coordinator.job_records import JobRecords
-from streamscale.cluster.coordinator.shard_runner import ShardEnvironment, ShardRunner
+from streamscale.cluster.coordinator.service.job_records import JobRecords
+from streamscale.cluster.coordinator.service.shard_runner import ShardEnvironment, ShardRunner
 from streamscale.cluster.metadata.base import MetadataUnavailableError
 from tests.cluster.controller.test_tracked_job import RECORD
 

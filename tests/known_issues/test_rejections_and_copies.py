@@ -4,12 +4,12 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from streamscale import get_context
+from streamscale.api.connectors import RejectedRecordsError
+from streamscale.api.sink_repair import get_dead_letter_variable
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.connectors import PostgresSink
-from streamscale.engine.connectors.base import RejectedRecordsError
-from streamscale.engine.sink_repair import get_dead_letter_variable
-from streamscale.engine.worker.publisher import Publisher
-from tests.engine.connectors.test_postgres_foreign_keys import OrderJob, lose_second_order
+from streamscale.engine.publishing.publisher import Publisher
+from tests.connectors.test_postgres_foreign_keys import OrderJob, lose_second_order
 from tests.engine.worker.test_publisher_group import (
     CheckedSink,
     TableSink,

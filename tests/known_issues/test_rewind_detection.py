@@ -3,7 +3,7 @@ import os
 import pytest
 
 from streamscale.connectors import JsonLinesSource
-from tests.engine.connectors.test_rewind_plan import find_terms_after_adding_a_source, list_kept_terms
+from tests.connectors.test_rewind_plan import find_terms_after_adding_a_source, list_kept_terms
 
 
 @pytest.mark.xfail(reason="A rewind can keep output that is all computed again", strict=True, raises=AssertionError)

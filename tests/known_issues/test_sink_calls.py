@@ -3,8 +3,8 @@ import dataclasses
 import pytest
 
 from streamscale.connectors import JsonLinesSink
-from tests.engine.connectors.test_custom_sink_calls import LINEAGE, replace_records
-from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+from tests.connectors.test_custom_sink_calls import LINEAGE, replace_records
+from tests.connectors.test_publisher import create_publisher, publish_ids
 
 
 @pytest.mark.xfail(reason="A sink that always retries with new values stalls", strict=True, raises=AssertionError)

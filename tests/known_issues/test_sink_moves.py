@@ -1,14 +1,14 @@
 import pytest
 
-from streamscale.cluster.coordinator.publication import PublicationQueue
+from streamscale.cluster.coordinator.epochs.publication import PublicationQueue
 from streamscale.connectors import JsonLinesSink, PostgresSink
-from streamscale.engine.connectors import postgres
-from streamscale.engine.connectors.postgres_session import PostgresSession
-from tests.engine.connectors.test_custom_sink_calls import LINEAGE
-from tests.engine.connectors.test_postgres_failover import WORKER_COUNT, PublishingJob
-from tests.engine.connectors.test_postgres_moves import move_sink, replace_sink, store_legacy_server_id
-from tests.engine.connectors.test_postgres_table_cursors import select_key
-from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+from streamscale.connectors.postgres import sink as postgres
+from streamscale.connectors.postgres.session import PostgresSession
+from tests.connectors.test_custom_sink_calls import LINEAGE
+from tests.connectors.test_postgres_failover import WORKER_COUNT, PublishingJob
+from tests.connectors.test_postgres_moves import move_sink, replace_sink, store_legacy_server_id
+from tests.connectors.test_postgres_table_cursors import select_key
+from tests.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
 
 

@@ -5,18 +5,18 @@ from unittest import mock
 import pytest
 
 from streamscale import get_context
+from streamscale.api.sink_repair import get_rewind_variable
 from streamscale.checkpoint.identity import create_cluster_id
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.cluster.logged_records import recover_record
 from streamscale.connectors import JsonLinesSink, PostgresSink
-from streamscale.engine.connectors import postgres
-from streamscale.engine.sink_repair import get_rewind_variable
+from streamscale.connectors.postgres import sink as postgres
 from tests.cluster.test_logged_records import NEW_RECORD
-from tests.engine.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
-from tests.engine.connectors.test_postgres_failover import PublishingJob
-from tests.engine.connectors.test_postgres_locks import add_unique_names, count_deadlocks
-from tests.engine.connectors.test_postgres_table_cursors import RoutingSink
-from tests.engine.connectors.test_publisher import create_publisher, publish_ids
+from tests.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
+from tests.connectors.test_postgres_failover import PublishingJob
+from tests.connectors.test_postgres_locks import add_unique_names, count_deadlocks
+from tests.connectors.test_postgres_table_cursors import RoutingSink
+from tests.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
 
 

@@ -4,8 +4,7 @@ from unittest import mock
 
 import pytest
 
-from streamscale.connectors import JsonLinesSource
-from streamscale.engine.connectors import event_clock
+from streamscale.connectors import JsonLinesSource, event_clock
 from tests.support.source_job import SourceJob
 
 

@@ -5,7 +5,6 @@ import pytest
 
 from streamscale.engine.operators.value_codec import ValueCodec
 from streamscale.engine.worker import epoch_guard
-from tests.engine.conftest import start_workers  # noqa: F401
 from tests.engine.operators.test_operators import define_job
 from tests.engine.worker.test_epoch_bounds import run_guarded_epoch
 from tests.support.workers import WorkerHarness
@@ -18,7 +17,7 @@ def test_changed_default_keeps_a_value_that_release_0_4_stored():
 
 
 @pytest.mark.xfail(reason="A batch function's sudden cost gets its worker killed", strict=True, raises=AssertionError)
-def test_memory_growth_in_a_batch_function_abandons_its_epoch(start_workers, monkeypatch):  # noqa: F811
+def test_memory_growth_in_a_batch_function_abandons_its_epoch(start_workers, monkeypatch):
     allocations = []
     monkeypatch.setattr(epoch_guard, "read_anonymous_bytes", lambda _: sum(allocations))
 

@@ -4,8 +4,9 @@ from functools import partialmethod
 
 import pytest
 
-from streamscale.engine.operators import series_times, source_merge
-from streamscale.engine.operators.source import SourceReader
+from streamscale.engine.event_time import series_times
+from streamscale.engine.sources import merge as source_merge
+from streamscale.engine.sources.operator import SourceReader
 from tests.cluster.coordinator.test_unobserved_arrivals import InterruptedJob
 from tests.support.source_job import SourceJob
 from tests.support.watermark_job import SeriesSource, WatermarkJob

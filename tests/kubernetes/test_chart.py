@@ -17,12 +17,13 @@ from streamscale.cluster.config import ClusterAccess
 from streamscale.cluster.providers.kubernetes import NODE_ID_LABEL, TEMPLATE_LABEL
 from streamscale.cluster.resource_limits import WORKER_MEMORY_FRACTION
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.program import load_job
-from streamscale.engine.protocol import JobProgram
+from streamscale.protocol.worker import JobProgram
 from streamscale.scenario.bench.benchmark import BenchOptions, bench_running_cluster
 from streamscale.scenario.bench.cluster import BenchCluster
 from streamscale.scenario.report import count_violations
 from streamscale.scheduler.demand import GroupDemand
+from streamscale.submission.key_signatures import build_job_graph
+from streamscale.submission.program import load_job
 from streamscale.transport.certificates import create_certificates
 from streamscale.transport.credentials import load_credentials
 from tests.support.kubernetes.control_plane import ControlPlane
@@ -157,7 +158,7 @@ def test_released_agents_free_a_machine(release):
     wait_until(lambda: previous_urls.isdisjoint(release.get_controllers()), 180, interval_s=0.5)
     container = release.kubernetes.get(PodTemplate, "test-agent").template.spec.containers[0]
     assert "/in" in [mount.mountPath for mount in container.volumeMounts]
-    graph, demand = load_job(PROGRAM).build_graph(), {"events": GroupDemand(1, 0.9)}
+    graph, demand = build_job_graph(load_job(PROGRAM)), {"events": GroupDemand(1, 0.9)}
     for index in range(4):
         request = SubmitRequest(
             graph=graph, program=PROGRAM, initial_demand=demand, settings_patch={"policy": "static"}

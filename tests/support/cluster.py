@@ -19,9 +19,10 @@ import psutil
 from streamscale.checkpoint.reader import CommitReader, read_output
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.encoding import decode_batch
-from streamscale.engine.program import load_job, read_program
+from streamscale.records.encoding import decode_batch
 from streamscale.storage.factory import open_store
+from streamscale.submission.key_signatures import build_job_graph
+from streamscale.submission.program import load_job, read_program
 from tests.support import counting_job
 from tests.support.waiting import wait_until
 
@@ -68,7 +69,7 @@ def submit_file(client, path, parameters=None, name=None, **request_fields):
     """Submit a job file with the given SubmitRequest fields, and return the job's name."""
     program = read_program(path, parameters or {})
     job = load_job(program)
-    client.submit_job(name or job.name, SubmitRequest(graph=job.build_graph(), program=program, **request_fields))
+    client.submit_job(name or job.name, SubmitRequest(graph=build_job_graph(job), program=program, **request_fields))
     return name or job.name
 
 

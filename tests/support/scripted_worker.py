@@ -8,8 +8,8 @@ import msgspec
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.checkpoint.references import OutputInfo, SegmentInfo
-from streamscale.engine.protocol import Deploy, EpochDone, Failed, MetricsReport, WorkerCommand
 from streamscale.engine.worker.config import WorkerHello
+from streamscale.protocol.worker import Deploy, EpochDone, Failed, MetricsReport, WorkerCommand
 from streamscale.transport.endpoints import adopt_socket
 
 

@@ -4,10 +4,10 @@ from unittest import mock
 
 import numpy as np
 
-from streamscale.engine.operators import source
-from streamscale.engine.operators.source_cut import combine_proposals
-from streamscale.engine.ordering import concatenate_ordered
-from streamscale.engine.protocol import IdleRule
+from streamscale.engine.sources import operator as source
+from streamscale.engine.sources.cut import combine_proposals
+from streamscale.protocol.worker import IdleRule
+from streamscale.records.ordering import concatenate_ordered
 from tests.support.waiting import wait_until
 
 KEY_GROUPS = np.arange(6)

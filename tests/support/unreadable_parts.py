@@ -1,7 +1,7 @@
 import msgspec
 
-from streamscale.engine.batch import Batch
-from streamscale.engine.encoding import encode_batch
+from streamscale.records.batch import Batch
+from streamscale.records.encoding import encode_batch
 
 
 def encode_unreadable_part(dtype):

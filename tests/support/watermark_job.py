@@ -4,14 +4,15 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from streamscale.api.connectors import DELETED_OFFSET
 from streamscale.checkpoint.shard_state import CommittedJob
-from streamscale.cluster.coordinator.epochs import EpochTracker
-from streamscale.engine.connectors import event_clock
-from streamscale.engine.connectors.base import DELETED_OFFSET
-from streamscale.engine.operators import series_times, source
-from streamscale.engine.operators.source_cut import combine_proposals
-from streamscale.engine.protocol import TIMER_LOOKAHEAD_MS, DueRange, EpochDone, StartEpoch
+from streamscale.cluster.coordinator.epochs.acknowledgements import EpochTracker
+from streamscale.connectors import event_clock
+from streamscale.engine.event_time import series_times
+from streamscale.engine.sources import operator as source
+from streamscale.engine.sources.cut import combine_proposals
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.protocol.worker import TIMER_LOOKAHEAD_MS, DueRange, EpochDone, StartEpoch
 from tests.support.workers import ListSource
 
 KEY_GROUPS = np.arange(2)

@@ -12,8 +12,6 @@ from streamscale import Batch, Source, SourceBatch
 from streamscale.checkpoint.bundle import BundlePart, write_bundle
 from streamscale.checkpoint.identity import create_cluster_id
 from streamscale.checkpoint.references import SegmentRef
-from streamscale.engine import protocol
-from streamscale.engine.encoding import decode_batch
 from streamscale.engine.exchange.messages import PeerMessage, Relayed
 from streamscale.engine.exchange.relay import Relay
 from streamscale.engine.exchange.shared_reads import SharedSegmentReader
@@ -26,7 +24,10 @@ from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import describe_change
 from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark
+from streamscale.protocol import worker as protocol
+from streamscale.records.encoding import decode_batch
 from streamscale.storage.factory import open_store
+from streamscale.submission.key_signatures import build_job_graph
 
 
 class ListSource(Source):
@@ -66,7 +67,7 @@ class WorkerHarness:
     def __init__(self, build_job, directory, seed=0):
         self.build_job, self.directory, self.random = build_job, directory, random.Random(seed)
         job = build_job()
-        self.graph = job.build_graph()
+        self.graph = build_job_graph(job)
         self.partitions = {
             vertex.spec.name: vertex.implementation.list_partitions() for vertex in job.vertices if not vertex.inputs
         }

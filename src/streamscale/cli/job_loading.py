@@ -9,21 +9,21 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from streamscale.api.connectors import Source
+from streamscale.api.context import SubmittedFiles
+from streamscale.api.job import Job
 from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.submission import StoredSubmission
-from streamscale.engine.api import Job
-from streamscale.engine.connectors.base import Source
-from streamscale.engine.connectors.json_lines import JsonLinesSource
-from streamscale.engine.context import SubmittedFiles
-from streamscale.engine.legacy_key_signatures import rebuild_graph
-from streamscale.engine.operators.source_verification import verify_positions
-from streamscale.engine.packaging import find_literal_job_name, package_job
-from streamscale.engine.program import create_import_directory, get_loaded_jobs, load_job
-from streamscale.engine.program_files import FileCollector
-from streamscale.engine.protocol import JobProgram
+from streamscale.connectors.files.json_lines import JsonLinesSource
+from streamscale.engine.sources.verification import verify_positions
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol.worker import JobProgram
 from streamscale.redaction import reveal_text
+from streamscale.submission.legacy_key_signatures import rebuild_graph
+from streamscale.submission.packaging import find_literal_job_name, package_job
+from streamscale.submission.program import create_import_directory, get_loaded_jobs, load_job
+from streamscale.submission.program_files import FileCollector
 
 _MAX_INPUT_FILE_COUNT = 500  # the job's record and each Deploy contain them
 

@@ -82,7 +82,7 @@ def _print_output(reader: "CommitReader", sink: str, follow: bool, with_metadata
 
 
 def _format_part(epoch: int, content: bytes, with_metadata: bool) -> bytes:
-    from streamscale.engine.encoding import decode_batch, encode_json_lines
+    from streamscale.records.encoding import decode_batch, encode_json_lines
 
     batch = decode_batch(content)
     records = batch.to_records()

@@ -2,9 +2,9 @@
 
 import argparse
 
+from streamscale.api.sink_repair import KEEP_PREFIX, WITHDRAW_PREFIX, get_dead_letter_variable, get_rewind_variable
 from streamscale.cli.arguments import Subparsers
 from streamscale.cli.connection import add_client_parser, create_client
-from streamscale.engine.sink_repair import KEEP_PREFIX, WITHDRAW_PREFIX, get_dead_letter_variable, get_rewind_variable
 from streamscale.errors import InvalidInputError
 
 

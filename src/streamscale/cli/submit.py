@@ -80,7 +80,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
     )
     from streamscale.cli.tables import print_json, print_text
     from streamscale.cluster.submission import SubmitRequest
-    from streamscale.engine.program import read_program
+    from streamscale.submission.program import read_program
 
     program, settings_patch = read_program(arguments.file, dict(arguments.parameter)), build_settings_patch(arguments)
     client = create_client(arguments)

@@ -11,8 +11,8 @@ import msgspec
 
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.cluster.records import JobSummary, ProgramRef
-from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand, WorkerEvent
 from streamscale.graph.outline import GraphOutline
+from streamscale.protocol.worker import Deploy, Prefetch, WorkerCommand, WorkerEvent
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
 

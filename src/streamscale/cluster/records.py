@@ -7,15 +7,15 @@ from typing import Literal, TypeVar
 
 import msgspec
 
+from streamscale.api.context import SubmittedFiles
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import DEFAULT_RESCALE_MODE, JobSettings
 from streamscale.checkpoint.manifest import Bounds, RescaleMode, RescaleRecord, SubtaskLoad
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.cluster.config import NodeSize
-from streamscale.engine.context import SubmittedFiles
-from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
 from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol.worker import UNDECLARED_FIELDS, JobProgram
 from streamscale.scheduler.demand import JobDemand, NodeCapacity
 
 # A record's key is its prefix followed by its name or ID.

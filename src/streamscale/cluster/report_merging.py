@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from streamscale.engine.protocol import DueRange, EpochDone, KeyGroupLoad, OriginReport, SourceTime
+from streamscale.protocol.worker import DueRange, EpochDone, KeyGroupLoad, OriginReport, SourceTime
 
 _LOAD_DECAY = 0.9  # per epoch
 

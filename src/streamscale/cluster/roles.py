@@ -49,7 +49,7 @@ def _create_service(config: RoleConfig) -> Coroutine[Any, Any, None]:
         configure_logging("controller", controller_id=config.controller_id)
         return run_controller(config)
     if isinstance(config, CoordinatorConfig):
-        from streamscale.cluster.coordinator.service import run_coordinator
+        from streamscale.cluster.coordinator.service.process import run_coordinator
 
         configure_logging("coordinator", coordinator_id=config.coordinator_id)
         return run_coordinator(config)

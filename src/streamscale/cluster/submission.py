@@ -4,12 +4,12 @@ from typing import Any
 
 import msgspec
 
+from streamscale.api.context import SubmittedFiles
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.manifest import RescaleMode
-from streamscale.engine.context import SubmittedFiles
-from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol.worker import JobProgram
 from streamscale.scheduler.demand import JobDemand
 
 

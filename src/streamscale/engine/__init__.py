@@ -1,1 +1,1 @@
-"""The job API and everything that runs inside a worker process."""
+"""The runtime inside a worker process."""

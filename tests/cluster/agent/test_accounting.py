@@ -1,7 +1,7 @@
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.cluster.agent.metrics import MetricsMerger
 from streamscale.cluster.agent.reservations import WorkerAccount
-from streamscale.engine.protocol import MetricsReport
+from streamscale.protocol.worker import MetricsReport
 from streamscale.scheduler.admission import Reservation, find_refusal
 from streamscale.scheduler.demand import NodeCapacity
 

@@ -11,16 +11,16 @@ import msgspec
 import psutil
 import pytest
 
-from streamscale.cluster import node_protocol as protocol
 from streamscale.cluster import records
 from streamscale.cluster.agent import bundler, oom_kills
 from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.release import cancel_release, request_release
 from streamscale.cluster.agent.service import run_agent
 from streamscale.cluster.config import AgentConfig, ClusterAccess, NodeSize
-from streamscale.engine.protocol import Deploy, EpochDone, Failed, JobProgram, MetricsReport, Stalled, StartEpoch
 from streamscale.errors import InvalidInputError
 from streamscale.graph.assignment import Assignment
+from streamscale.protocol import node as protocol
+from streamscale.protocol.worker import Deploy, EpochDone, Failed, JobProgram, MetricsReport, Stalled, StartEpoch
 from streamscale.storage.factory import open_store as open_object_store
 from streamscale.transport.credentials import create_credentials
 from streamscale.transport.endpoints import listen

@@ -4,7 +4,7 @@ import pytest
 
 from streamscale.checkpoint.references import OutputInfo, SegmentInfo
 from streamscale.cluster.agent import bundler
-from streamscale.engine.protocol import EpochDone
+from streamscale.protocol.worker import EpochDone
 from streamscale.storage.base import StoreUnavailableError
 from streamscale.storage.directory import DirectoryStore
 from tests.support.waiting import wait_until_async

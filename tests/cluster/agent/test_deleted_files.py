@@ -8,8 +8,8 @@ from unittest import mock
 import pytest
 
 from streamscale.cluster.agent.deleted_files import DeletedFileHolder
-from streamscale.engine.connectors.departed_file import find_held_entry, get_process_path
-from streamscale.engine.protocol import InputFileDeleted
+from streamscale.connectors.files.departed_file import find_held_entry, get_process_path
+from streamscale.protocol.worker import InputFileDeleted
 
 
 @pytest.mark.parametrize(("has_exited", "expected_s"), [(False, 16), (True, 151)])

@@ -1,5 +1,5 @@
 from streamscale.cluster.agent.epoch_reports import EpochReportCollector
-from streamscale.engine.protocol import EpochDone, SourceBacklog, StartEpoch
+from streamscale.protocol.worker import EpochDone, SourceBacklog, StartEpoch
 
 
 def start_epoch(collector, epoch, slot_indexes):

@@ -13,8 +13,8 @@ from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.controller.change_tokens import create_token
 from streamscale.cluster.logged_records import record_change
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
+from streamscale.protocol.worker import JobProgram
 from tests.cluster.test_logged_records import NEW_RECORD
 from tests.support.cluster import start_cluster
 from tests.support.reported_jobs import GRAPH, send_request

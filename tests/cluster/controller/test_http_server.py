@@ -15,8 +15,8 @@ from streamscale.cluster.controller.endpoints import ENDPOINTS
 from streamscale.cluster.controller.external_jobs import ExternalJob
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.cluster.viewer_token import derive_viewer_credentials
-from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
+from streamscale.protocol.worker import JobProgram
 from streamscale.redaction import mark_private
 from tests.support.cluster import start_cluster
 from tests.support.reported_jobs import GRAPH, build_report, send_request

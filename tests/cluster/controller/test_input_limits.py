@@ -9,9 +9,9 @@ from streamscale.cluster.api import TimelinePoint
 from streamscale.cluster.controller.saving import StaticAllocation, count_nodes, measure_saving
 from streamscale.cluster.controller.timeline import Timeline
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.protocol.worker import JobProgram
 from tests.support.cluster import start_cluster
 from tests.support.reported_jobs import GRAPH, send_request
 

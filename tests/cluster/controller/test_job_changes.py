@@ -13,9 +13,9 @@ from streamscale.cluster.controller.job_changes import (
 )
 from streamscale.cluster.records import JobRecord, ProgramRef, VersionOrigin
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.protocol.worker import JobProgram
 from tests.support.reported_jobs import GRAPH
 
 RECORD = JobRecord("job", GRAPH, ProgramRef("old"), "shard", retention_s=60, settings=JobSettings(slot_quota=3))

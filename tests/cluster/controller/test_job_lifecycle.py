@@ -13,8 +13,8 @@ from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.logged_records import build_definition, is_outdated, record_change
 from streamscale.cluster.records import JOB_PREFIX
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.protocol import JobProgram
 from streamscale.errors import InvalidInputError
+from streamscale.protocol.worker import JobProgram
 from streamscale.storage.base import StoreUnavailableError
 from tests.cluster.controller.test_nodes import acquire_term
 from tests.support.manifest_log import take_over_log

@@ -8,7 +8,7 @@ from streamscale.cluster.controller.autoscaling import AutoscalingDriver
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.control.node_speeds import NodeSpeeds, SavedSpeeds
-from streamscale.engine.protocol import JobProgram
+from streamscale.protocol.worker import JobProgram
 from tests.cluster.controller.test_nodes import acquire_term
 from tests.support.reported_jobs import GRAPH
 from tests.support.waiting import wait_until_async

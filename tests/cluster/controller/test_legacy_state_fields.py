@@ -5,7 +5,7 @@ import pytest
 from streamscale.cluster.controller import upgrades
 from streamscale.cluster.records import JobRecord, ProgramRef
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
+from streamscale.protocol.worker import UNDECLARED_FIELDS, JobProgram
 from tests.support.reported_jobs import GRAPH
 
 

@@ -5,6 +5,7 @@ import pytest
 from streamscale import Job, Stream
 from streamscale.cluster.controller.compatibility import find_data_losses
 from streamscale.connectors import JsonLinesSource
+from streamscale.submission.key_signatures import build_job_graph
 
 
 @pytest.mark.parametrize("keeps_other_source", [True, False])
@@ -19,7 +20,7 @@ def test_source_does_not_silently_leave_sort_by_time(tmp_path, keeps_other_sourc
         if is_changed:
             stream = stream.union(second) if keeps_other_source else second
         stream.sink("output")
-        return job.build_graph()
+        return build_job_graph(job)
 
     assert "position" in [loss.kind for loss in find_data_losses(build_graph(False), build_graph(True))]
 
@@ -36,7 +37,7 @@ def test_branch_does_not_silently_leave_sort_by_time(tmp_path, keeps_other_branc
         if is_changed:
             stream = stream.union(second) if keeps_other_branch else second
         stream.sink("output")
-        return job.build_graph()
+        return build_job_graph(job)
 
     assert "position" in [loss.kind for loss in find_data_losses(build_graph(False), build_graph(True))]
 
@@ -61,7 +62,7 @@ def test_only_a_branch_that_changes_sides_counts_as_moved(tmp_path, sorted_names
         events = job.source("events", JsonLinesSource(tmp_path, key="key", time="at", time_format="ms"))
         stream = reduce(Stream.union, [events.filter(name, bool) for name in sorted_names]).sort_by_time("ordered")
         reduce(Stream.union, [events.filter(name, bool) for name in bypassing_names], stream).sink("output")
-        return job.build_graph()
+        return build_job_graph(job)
 
     graphs = [build_graph(["a", "b"], ["c"]), build_graph(sorted_names, bypassing_names)]
     for old, new in (graphs, graphs[::-1]):

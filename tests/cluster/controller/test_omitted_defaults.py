@@ -10,11 +10,12 @@ from streamscale.cluster.api import RollbackRequest
 from streamscale.cluster.controller import endpoints
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.program import load_job
-from streamscale.engine.protocol import JobProgram
 from streamscale.engine.state.omitted_defaults import encode_defaults, inherit_omitted_defaults
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import OperatorSpec
+from streamscale.protocol.worker import JobProgram
+from streamscale.submission.key_signatures import build_job_graph
+from streamscale.submission.program import load_job
 from tests.cluster.controller.test_job_lifecycle import CONFIG, skip_waiting_for_summaries  # noqa: F401
 from tests.cluster.controller.test_nodes import acquire_term
 
@@ -33,7 +34,7 @@ REFUSAL = r"default of sum\[\].credit"
 
 def build_request(fields, omits=True, **options):
     program = JobProgram("job.py", CODE.format(fields=fields, omits=omits))
-    return SubmitRequest(graph=load_job(program).build_graph(), program=program, **options)
+    return SubmitRequest(graph=build_job_graph(load_job(program)), program=program, **options)
 
 
 async def submit_fields(leader, fields, **options):

@@ -9,7 +9,7 @@ from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.controller.request_outcomes import list_open_requests, restore_unsaved_entries
 from streamscale.cluster.decision_history import describe_outcome, describe_request
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.protocol import JobProgram
+from streamscale.protocol.worker import JobProgram
 from tests.checkpoint.logs import commit_entry, commit_epochs
 from tests.cluster.controller.test_nodes import acquire_term
 from tests.support.manifest_log import take_over_log

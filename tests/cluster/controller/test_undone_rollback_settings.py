@@ -2,8 +2,8 @@ from streamscale.cluster.api import RollbackRequest
 from streamscale.cluster.controller import endpoints
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.submission import SubmitRequest
-from streamscale.engine.protocol import JobProgram
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.protocol.worker import JobProgram
 from tests.cluster.controller.test_job_lifecycle import CONFIG, submit_job
 from tests.cluster.controller.test_nodes import acquire_term
 from tests.support.reported_jobs import GRAPH

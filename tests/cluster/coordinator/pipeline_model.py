@@ -4,7 +4,7 @@ import heapq
 import math
 import random
 
-from streamscale.engine.protocol import EpochDone, OriginReport
+from streamscale.protocol.worker import EpochDone, OriginReport
 
 
 def build_report(record_count, work_s, is_limited):

@@ -1,7 +1,7 @@
 import pytest
 
-from streamscale.cluster.coordinator.catch_up import CatchUpInterval
-from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.cluster.coordinator.epochs.catch_up import CatchUpInterval
+from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
 from tests.cluster.coordinator.pipeline_model import build_report
 
 

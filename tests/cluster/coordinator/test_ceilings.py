@@ -2,9 +2,9 @@ from collections import deque
 
 import pytest
 
-from streamscale.cluster.coordinator.ceilings import FiringCeiling
-from streamscale.engine.protocol import DueRange, EpochWatermark
+from streamscale.cluster.coordinator.event_time.ceilings import FiringCeiling
 from streamscale.graph.watermark import Watermark
+from streamscale.protocol.worker import DueRange, EpochWatermark
 
 
 def add_report(ceiling, time_ms, input_ms, ranges, fired_count):

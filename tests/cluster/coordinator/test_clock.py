@@ -1,8 +1,9 @@
 from types import SimpleNamespace
 
-from streamscale.cluster.coordinator import attempt, clock
+from streamscale.cluster.coordinator import attempt
 from streamscale.cluster.coordinator.core import CoordinatorCore
-from streamscale.engine.protocol import StartEpoch
+from streamscale.cluster.coordinator.service import clock
+from streamscale.protocol.worker import StartEpoch
 from tests.cluster.coordinator.simulation import processes
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 

@@ -6,17 +6,17 @@ import msgspec
 import pytest
 
 from streamscale.checkpoint.shard_state import ShardState
-from streamscale.cluster.coordinator.connections import InboundConnections
 from streamscale.cluster.coordinator.core import CoordinatorCore
+from streamscale.cluster.coordinator.service.connections import InboundConnections
 from streamscale.cluster.node_protocol import AgentHello, NodeReport, RelayedEvent
-from streamscale.engine.protocol import EpochDone
+from streamscale.protocol.worker import EpochDone
 from tests.cluster.controller.test_tracked_job import RECORD
 
 
 @pytest.mark.parametrize("offset_s", [60, 0, -60])
 def test_arrival_times_are_converted_to_the_coordinators_clock(offset_s):
     core, connection, get_time_s = mock.Mock(), mock.Mock(), mock.Mock(return_value=1000.0)
-    with mock.patch("streamscale.cluster.coordinator.connections._hello_decoder") as decoder:
+    with mock.patch("streamscale.cluster.coordinator.service.connections._hello_decoder") as decoder:
         decoder.decode.return_value = AgentHello("node", mock.Mock())
         InboundConnections(core, get_time_s, lambda: None).handle_hello(connection, bytearray())
     connection.on_frame(connection, msgspec.msgpack.encode(NodeReport(time_s=1000 + offset_s)))

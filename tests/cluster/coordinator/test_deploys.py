@@ -2,8 +2,8 @@
 
 import pytest
 
-from streamscale.engine.deploy_bases import DeployBases
 from streamscale.graph.assignment import Slot
+from streamscale.protocol.deploy_bases import DeployBases
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.processes import JOB
 

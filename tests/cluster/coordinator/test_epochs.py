@@ -1,10 +1,10 @@
 import pytest
 
 from streamscale.checkpoint.shard_state import CommittedJob
-from streamscale.cluster.coordinator.epochs import EpochTracker
-from streamscale.engine.protocol import EpochDone, SourceTime, StartEpoch
+from streamscale.cluster.coordinator.epochs.acknowledgements import EpochTracker
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.graph.watermark import Watermark
+from streamscale.protocol.worker import EpochDone, SourceTime, StartEpoch
 
 NODE_IDS = ("a", "b")
 GRAPH = JobGraph(

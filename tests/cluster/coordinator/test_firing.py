@@ -3,11 +3,11 @@ from collections import deque
 import numpy as np
 import pytest
 
-from streamscale.cluster.coordinator.firing import FiringSchedule
+from streamscale.cluster.coordinator.event_time.firing import FiringSchedule
 from streamscale.engine.operators.timed import build_due_ranges
-from streamscale.engine.protocol import TIMER_LOOKAHEAD_MS, DueRange, EpochWatermark
 from streamscale.graph.key_groups import mix_integers
 from streamscale.graph.watermark import Watermark
+from streamscale.protocol.worker import TIMER_LOOKAHEAD_MS, DueRange, EpochWatermark
 
 START_MS = 1_700_000_000_000
 INPUT_MS = START_MS + 10_000_000

@@ -1,5 +1,5 @@
-from streamscale.cluster.coordinator.epochs import CheckpointDraft
-from streamscale.cluster.coordinator.freshness import FreshnessTracker
+from streamscale.cluster.coordinator.epochs.acknowledgements import CheckpointDraft
+from streamscale.cluster.coordinator.epochs.freshness import FreshnessTracker
 
 
 def record_checkpoint(tracker, epoch, is_first=False, unpublished_epoch=None, **fields):

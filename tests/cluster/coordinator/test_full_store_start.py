@@ -10,8 +10,8 @@ import pytest
 
 from streamscale.checkpoint.expiry_clock import ExpiryClock
 from streamscale.cluster.config import ClusterAccess, CoordinatorConfig
-from streamscale.cluster.coordinator import service
 from streamscale.cluster.coordinator.core import CoordinatorCore
+from streamscale.cluster.coordinator.service import process as service
 from streamscale.cluster.records import JOB_PREFIX, encode_record
 from streamscale.cluster.store_binding import bind_store
 from streamscale.errors import InvalidInputError

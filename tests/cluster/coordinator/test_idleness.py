@@ -4,10 +4,10 @@ import tracemalloc
 
 import pytest
 
-from streamscale.cluster.coordinator.idleness import SourceActivity
-from streamscale.engine.operators import series_times
-from streamscale.engine.protocol import SourceTime
+from streamscale.cluster.coordinator.event_time.idleness import SourceActivity
+from streamscale.engine.event_time import series_times
 from streamscale.graph.watermark import NO_WATERMARK_MS
+from streamscale.protocol.worker import SourceTime
 from tests.support.watermark_job import SeriesSource, WatermarkJob
 
 LAYOUTS = {"one source": {"events": ["east", "west"]}, "two sources": {"events": ["east"], "catalog": ["west"]}}

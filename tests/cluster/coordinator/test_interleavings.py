@@ -6,11 +6,12 @@ import pytest
 
 from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.versioning import StoredFormatError
-from streamscale.cluster.coordinator import job, requests
+from streamscale.cluster.coordinator import job
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.core import CoordinatorCore
-from streamscale.cluster.coordinator.launch import Launch
-from streamscale.cluster.coordinator.publication import PublicationQueue
+from streamscale.cluster.coordinator.epochs.publication import PublicationQueue
+from streamscale.cluster.coordinator.recovery.launch import Launch
+from streamscale.cluster.coordinator.rescaling import requests
 from streamscale.cluster.coordinator.workers import WorkerSet
 from tests.cluster.coordinator.simulation.cluster import SimulatedCluster, parse_placement
 from tests.cluster.coordinator.simulation.faults import count_rescales, run_random_faults

@@ -6,13 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.checkpoint.references import estimate_read_cost
-from streamscale.cluster.coordinator import planning
 from streamscale.cluster.coordinator.core import INTERNAL_ERROR
-from streamscale.cluster.coordinator.prefetch import MIN_CONCURRENT_READ_COUNT
+from streamscale.cluster.coordinator.rescaling import planning
+from streamscale.cluster.coordinator.rescaling.prefetch import MIN_CONCURRENT_READ_COUNT
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.records import ProgramRef, apply_bounds, get_bounds
-from streamscale.engine.protocol import Failed, Prefetch, Prefetched, SourceBacklog
 from streamscale.graph.assignment import Slot, get_node_ids
+from streamscale.protocol.worker import Failed, Prefetch, Prefetched, SourceBacklog
 from tests.cluster.coordinator.simulation.cluster import SimulatedCluster, parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.processes import CAPACITY, JOB
 from tests.cluster.coordinator.simulation.worker import GRAPH, ModelWorker
@@ -96,7 +96,7 @@ def test_size_of_the_remainder_decides_where_it_is_prefetched_from(cluster, monk
     for name, limit in (
         unlimited | {"REQUEST_COST_BYTES": 0, "DEFAULT_LINK_BYTES_PER_S": 1e12, "MAX_LAST_COPY_DURATION_S": 0} | limits
     ).items():
-        monkeypatch.setattr(f"streamscale.cluster.coordinator.prefetch.{name}", limit)
+        monkeypatch.setattr(f"streamscale.cluster.coordinator.rescaling.prefetch.{name}", limit)
     with mock.patch.object(WorkerSet, "send_segments", autospec=True, side_effect=WorkerSet.send_segments) as send:
         assert cluster.run_rescale(LARGER_PLACEMENT).outcome == "completed"
     rounds = [call.args[1:] for call in send.call_args_list if isinstance(call.args[1], Prefetch)]
@@ -155,7 +155,7 @@ def test_bounds_change_without_movement_keeps_the_generation(cluster):
 
 
 def test_prefetch_is_sent_to_one_batch_of_nodes_at_a_time(cluster, monkeypatch):
-    monkeypatch.setattr("streamscale.cluster.coordinator.prefetch.SEND_BATCH_BYTES", 1)
+    monkeypatch.setattr("streamscale.cluster.coordinator.rescaling.prefetch.SEND_BATCH_BYTES", 1)
     send_segments, node_ids_by_time = WorkerSet.send_segments, {}
 
     def record_batch(workers, command, segments):
@@ -182,9 +182,9 @@ def test_lost_peer_copy_aborts_the_rescale_without_a_rollback(cluster, monkeypat
     def report_loss(worker, command):
         worker._emit(Prefetched(command.attempt, command.generation, 0, 0, "a copy was lost"))
 
-    monkeypatch.setattr("streamscale.cluster.coordinator.prefetch.MAX_HANDOVER_BYTES", 0)
+    monkeypatch.setattr("streamscale.cluster.coordinator.rescaling.prefetch.MAX_HANDOVER_BYTES", 0)
     for name in ("REQUEST_COST_BYTES", "MAX_PEER_COPY_BYTES"):
-        monkeypatch.setattr(f"streamscale.cluster.coordinator.prefetch.{name}", 1 << 40)
+        monkeypatch.setattr(f"streamscale.cluster.coordinator.rescaling.prefetch.{name}", 1 << 40)
     monkeypatch.setattr(ModelWorker, "_copy_from_peers", report_loss)
     attempt, record = cluster.summary.attempt, cluster.run_rescale(LARGER_PLACEMENT)
     assert (record.outcome, record.failure, cluster.summary.attempt) == ("aborted", "a copy was lost", attempt)
@@ -444,6 +444,6 @@ def test_crash_and_recovery_are_reported(cluster):
 @pytest.mark.parametrize(("speed", "expected_origin"), [(1.0, "the old owners"), (0.5, "the checkpoint store")])
 def test_slow_node_does_not_copy_its_state(cluster, monkeypatch, speed, expected_origin):
     for name, limit in {"MAX_HANDOVER_BYTES": 0, "REQUEST_COST_BYTES": 1 << 40, "MAX_PEER_COPY_BYTES": 1 << 40}.items():
-        monkeypatch.setattr(f"streamscale.cluster.coordinator.prefetch.{name}", limit)
+        monkeypatch.setattr(f"streamscale.cluster.coordinator.rescaling.prefetch.{name}", limit)
     cluster.run_rescale(parse_placement("a0", "a1 c0"), node_speeds={"b": speed})
     assert f"prefetch round 1 loads from {expected_origin}" in cluster.log_messages

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from streamscale.cluster.coordinator.key_group_loads import KeyGroupLoadEstimate
-from streamscale.engine.protocol import KeyGroupLoad
+from streamscale.cluster.coordinator.rescaling.key_group_loads import KeyGroupLoadEstimate
+from streamscale.protocol.worker import KeyGroupLoad
 
 KEY_GROUP_COUNT = 4096
 

@@ -3,7 +3,7 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from streamscale.cluster.coordinator import leases
+from streamscale.cluster.coordinator.service import leases
 from streamscale.cluster.metadata.base import MetadataUnavailableError
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.records import SHARD_PREFIX, ShardLease, encode_record

@@ -1,8 +1,8 @@
 import pytest
 
-from streamscale.cluster.coordinator import liveness
-from streamscale.cluster.coordinator.liveness import SilenceDetector
-from streamscale.cluster.coordinator.store_faults import StoreFaultDetector
+from streamscale.cluster.coordinator.recovery import liveness
+from streamscale.cluster.coordinator.recovery.liveness import SilenceDetector
+from streamscale.cluster.coordinator.recovery.store_faults import StoreFaultDetector
 
 
 class Driver:

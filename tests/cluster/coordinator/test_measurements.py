@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.cluster.coordinator.measurements import JobMeasurements
-from streamscale.engine.protocol import EpochDone, KeyGroupLoad, MetricsReport, OriginReport, StartEpoch
 from streamscale.graph.assignment import Slot
+from streamscale.protocol.worker import EpochDone, KeyGroupLoad, MetricsReport, OriginReport, StartEpoch
 from tests.cluster.coordinator.simulation.worker import GRAPH
 
 PARALLELISM = {"events": 1, "count": 2}

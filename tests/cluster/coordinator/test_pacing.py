@@ -4,8 +4,8 @@ from collections import deque
 
 import pytest
 
-from streamscale.cluster.coordinator.pacing import EpochPacer
-from streamscale.engine.protocol import EpochDone, OriginReport
+from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
+from streamscale.protocol.worker import EpochDone, OriginReport
 from tests.cluster.coordinator.pipeline_model import PipelineModel, build_report
 
 

@@ -5,9 +5,9 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
-from streamscale.cluster.coordinator.node_faults import NodeFaults
-from streamscale.engine.protocol import Failed, PeerUnreachable
+from streamscale.cluster.coordinator.recovery.node_faults import NodeFaults
 from streamscale.graph.assignment import Slot, get_node_ids
+from streamscale.protocol.worker import Failed, PeerUnreachable
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 from tests.cluster.coordinator.test_job import ignore_prefetch_commands, wait_for_phase
 

@@ -7,7 +7,7 @@ from unittest import mock
 import msgspec
 
 from streamscale.checkpoint.layout import ShardObjects
-from streamscale.cluster.coordinator import peers, standby
+from streamscale.cluster.coordinator.service import peers, standby
 from streamscale.cluster.node_protocol import PeerStatus
 from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import create_credentials

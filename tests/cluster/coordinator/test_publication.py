@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from streamscale.api.sink_repair import DEFERRAL_REASON
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.cluster.records import ProgramRef
-from streamscale.engine.protocol import CheckpointRequest, Commit, OutputLost, PartPublished, StartEpoch
-from streamscale.engine.sink_repair import DEFERRAL_REASON
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol.worker import CheckpointRequest, Commit, OutputLost, PartPublished, StartEpoch
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.processes import JOB
 from tests.cluster.coordinator.simulation.worker import GRAPH, ModelWorker

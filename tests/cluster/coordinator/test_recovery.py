@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.checkpoint.shard_state import ShardState
-from streamscale.cluster.coordinator import recovery
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.nodes import NodeTable
+from streamscale.cluster.coordinator.recovery import assignment as recovery
 from streamscale.cluster.node_protocol import NodeStatus
 from streamscale.cluster.records import JobRecord, ProgramRef
 from streamscale.graph.balancing import build_assignment

@@ -3,7 +3,7 @@
 from unittest import mock
 
 from streamscale.cluster.coordinator.core import CoordinatorCore
-from streamscale.cluster.coordinator.service import _Service
+from streamscale.cluster.coordinator.service.process import _Service
 from streamscale.cluster.node_protocol import PeerStatus
 from streamscale.storage.base import StoreUnavailableError
 from tests.cluster.test_logged_records import NEW_RECORD

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from streamscale.checkpoint.manifest import Checkpoint, JobCommit, Manifest
 from streamscale.checkpoint.shard_state import ShardState
-from streamscale.cluster.coordinator.clock import SteadyClock
 from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.coordinator.entry_builder import EntryBuilder
-from streamscale.cluster.coordinator.shard_runner import ShardEnvironment
+from streamscale.cluster.coordinator.service.clock import SteadyClock
+from streamscale.cluster.coordinator.service.shard_runner import ShardEnvironment
 from streamscale.cluster.logged_records import record_change
 from streamscale.cluster.records import RestoreRequest
 from tests.cluster.test_logged_records import NEW_RECORD

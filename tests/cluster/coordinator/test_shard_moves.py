@@ -2,7 +2,7 @@
 
 from unittest import mock
 
-from streamscale.cluster.coordinator import service
+from streamscale.cluster.coordinator.service import process as service
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 
 

@@ -15,10 +15,10 @@ from streamscale.checkpoint.layout import EntryKey, ShardObjects
 from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.manifest import JobCommit
 from streamscale.checkpoint.reader import CommitReader
-from streamscale.cluster.coordinator import shard_runner
 from streamscale.cluster.coordinator.core import CoordinatorCore
-from streamscale.cluster.coordinator.job_records import JobRecords
-from streamscale.cluster.coordinator.shard_runner import ShardEnvironment, ShardRunner
+from streamscale.cluster.coordinator.service import shard_runner
+from streamscale.cluster.coordinator.service.job_records import JobRecords
+from streamscale.cluster.coordinator.service.shard_runner import ShardEnvironment, ShardRunner
 from streamscale.cluster.metadata.base import Entry, MetadataUnavailableError
 from streamscale.cluster.records import JOB_PREFIX, encode_record
 from streamscale.storage import directory

@@ -1,8 +1,8 @@
 import pytest
 
-from streamscale.cluster.coordinator.pacing import EpochPacer
+from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
 from streamscale.cluster.coordinator.states import WithAttempt
-from streamscale.engine.protocol import Failed
+from streamscale.protocol.worker import Failed
 from tests.cluster.coordinator.pipeline_model import PipelineModel, build_report
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.processes import JOB

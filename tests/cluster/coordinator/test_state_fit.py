@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.checkpoint.manifest import DefinitionChange, JobDefinition, SubtaskLoad
 from streamscale.cluster.records import RestoreRequest
-from streamscale.engine.protocol import MetricsReport
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.protocol.worker import MetricsReport
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.processes import CAPACITY, JOB
 from tests.cluster.coordinator.simulation.worker import GRAPH

@@ -13,7 +13,7 @@ from streamscale.engine.exchange.messages import (
     encode_chunks,
     encode_message_parts,
 )
-from streamscale.engine.ordering import OrderedBatch
+from streamscale.records.ordering import OrderedBatch
 
 ROW_COUNT = 4000
 

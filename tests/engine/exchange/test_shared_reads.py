@@ -9,9 +9,9 @@ import pytest
 from streamscale.checkpoint.references import ObjectRange, SegmentInfo, SegmentRef
 from streamscale.engine.exchange import shared_reads
 from streamscale.engine.exchange.peers import PeerNetwork
-from streamscale.engine.protocol import Deploy
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.protocol.worker import Deploy
 from streamscale.storage.base import ObjectNotFoundError
 from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import create_credentials

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.engine.operators.asynchronous import get_call_thread
-from streamscale.engine.protocol import EpochDone
 from streamscale.errors import InvalidInputError
 from streamscale.graph.assignment import Slot
+from streamscale.protocol.worker import EpochDone
 from tests.engine.operators.test_operators import define_job
 from tests.support.workers import WorkerFailedError
 

@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from streamscale.engine import in_band
-from streamscale.engine.operators import series_times, source
-from streamscale.engine.operators.source_cut import combine_proposals, find_ceiling_horizon
-from streamscale.engine.protocol import IdleRule
+from streamscale.engine.event_time import in_band, series_times
+from streamscale.engine.sources import operator as source
+from streamscale.engine.sources.cut import combine_proposals, find_ceiling_horizon
+from streamscale.protocol.worker import IdleRule
 from tests.support.watermark_job import SeriesSource
 
 OWNED = np.ones(1, bool)

@@ -9,7 +9,7 @@ import pytest
 
 from streamscale.engine.operators import key_calls
 from streamscale.engine.operators.value_codec import ValueCodec
-from streamscale.engine.protocol import EpochDone
+from streamscale.protocol.worker import EpochDone
 from tests.engine.operators.test_operators import define_job
 
 KEY_COUNT = 20

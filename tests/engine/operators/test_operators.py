@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 from streamscale import Job, Sink
-from streamscale.engine.protocol import Published
+from streamscale.protocol.worker import Published
 from tests.support.workers import ListSource, WorkerFailedError
 
 

@@ -3,10 +3,10 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from streamscale.engine.connectors.base import DELETED_OFFSET
-from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.operators.source_cut import combine_proposals
-from streamscale.engine.protocol import NO_WATERMARK_MS, IdleRule
+from streamscale.api.connectors import DELETED_OFFSET
+from streamscale.engine.sources.cut import combine_proposals
+from streamscale.engine.sources.operator import SourceReader
+from streamscale.protocol.worker import NO_WATERMARK_MS, IdleRule
 from tests.support.workers import ListSource
 
 ALL_KEY_GROUPS = np.ones(4, bool)
@@ -87,9 +87,9 @@ def test_new_owner_waits_briefly_for_an_end_offset_that_the_old_owner_saw(monkey
     cut_epoch(old_owner, 100, epoch=1)
     new_owner.export_handover(ALL_KEY_GROUPS)
     new_owner.accept_handover(old_owner.export_handover(ALL_KEY_GROUPS))
-    monkeypatch.setattr("streamscale.engine.operators.source.time", mock.Mock(monotonic=lambda: 0.0))
+    monkeypatch.setattr("streamscale.engine.sources.operator.time", mock.Mock(monotonic=lambda: 0.0))
     assert cut_epoch(new_owner, 100, epoch=2).offsets == {}
-    monkeypatch.setattr("streamscale.engine.operators.source.time", mock.Mock(monotonic=lambda: 1e12))
+    monkeypatch.setattr("streamscale.engine.sources.operator.time", mock.Mock(monotonic=lambda: 1e12))
     with pytest.raises(ValueError, match="now ends before offset 10"):
         cut_epoch(new_owner, 100, epoch=3)
     source.partitions["events"] += [(0, 0, None)] * 4
@@ -128,7 +128,7 @@ def test_records_that_arrive_during_an_epoch_exceed_its_limit_only_to_keep_their
 @pytest.mark.parametrize("recovers", [False, True])
 @pytest.mark.parametrize(("is_unavailable", "end_offset", "timeout_s"), [(False, 1, 30), (True, 1, 30), (True, 0, 10)])
 def test_merge_waits_for_a_slow_or_unavailable_partition(monkeypatch, is_unavailable, end_offset, timeout_s, recovers):
-    monkeypatch.setattr("streamscale.engine.operators.source_merge.time", clock := mock.Mock())
+    monkeypatch.setattr("streamscale.engine.sources.merge.time", clock := mock.Mock())
     source, reader = build_merging_reader(a=[1], b=[2])
     read_ranges, blocked = source.read, {}
     source.read = lambda ranges: read_ranges(

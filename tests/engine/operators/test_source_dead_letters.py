@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from streamscale import Batch, DeadLetter, Source, SourceBatch
-from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.operators.source_cut import combine_proposals
-from streamscale.engine.protocol import IdleRule
+from streamscale.engine.sources.cut import combine_proposals
+from streamscale.engine.sources.operator import SourceReader
+from streamscale.protocol.worker import IdleRule
 
 RECORD_COUNT = 100
 

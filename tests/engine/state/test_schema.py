@@ -8,12 +8,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from streamscale.engine.context import get_context
+from streamscale.api.context import get_context
 from streamscale.engine.operators.value_codec import ValueCodec
-from streamscale.engine.protocol import JobProgram
 from streamscale.engine.state.schema import encode_schema, find_state_changes
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import OperatorSpec
+from streamscale.protocol.worker import JobProgram
 
 
 def define_class(**types):

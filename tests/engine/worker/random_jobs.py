@@ -8,10 +8,10 @@ from typing import NamedTuple
 import numpy as np
 
 from streamscale import Job, KeyContext
-from streamscale.engine.branch_ranks import compute_branch_ranks
-from streamscale.engine.event_time import find_timer_delays_ms
+from streamscale.engine.event_time.graph_order import find_timer_delays_ms
 from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.watermark import Watermark
+from streamscale.records.branch_ranks import compute_branch_ranks
 from tests.support.workers import ListSource
 
 SOURCES = ("numbers", "names")

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from streamscale import Job
-from streamscale.engine.protocol import EpochDone, MetricsReport
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker import attempt, runtime, work_timer
 from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget, ThreadTimes
+from streamscale.protocol.worker import EpochDone, MetricsReport
 from tests.support.workers import ListSource
 
 

@@ -2,8 +2,8 @@ import numpy as np
 
 from streamscale import Job
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
-from streamscale.engine.protocol import EpochDone
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.protocol.worker import EpochDone
 from tests.support.workers import ListSource, WorkerHarness
 
 

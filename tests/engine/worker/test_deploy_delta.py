@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale import Job
-from streamscale.engine.protocol import DeployDelta, DeployRequest
 from streamscale.graph.assignment import Assignment
 from streamscale.graph.assignment_change import describe_change
+from streamscale.protocol.worker import DeployDelta, DeployRequest
 from tests.support.workers import ListSource, WorkerHarness
 
 KEY_COUNT, RECORD_COUNT, WORKER_COUNT = 20, 200, 3

@@ -5,10 +5,10 @@ import time
 
 import pytest
 
-from streamscale.engine.protocol import EpochAbandoned, EpochDone
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker import epoch_guard
 from streamscale.engine.worker.memory import MemoryBudget
+from streamscale.protocol.worker import EpochAbandoned, EpochDone
 from tests.engine.operators.test_operators import define_job
 from tests.support.workers import WorkerFailedError, WorkerHarness
 

@@ -11,14 +11,15 @@ import numpy as np
 import pytest
 
 from streamscale import Job
-from streamscale.engine.event_time import find_in_band_operators
+from streamscale.engine.event_time import series_times
+from streamscale.engine.event_time.graph_order import find_in_band_operators
+from streamscale.engine.event_time.in_band import InBandOperator, ReaderSteps, compute_in_band_watermarks
 from streamscale.engine.exchange import relay
-from streamscale.engine.in_band import InBandOperator, ReaderSteps, compute_in_band_watermarks
-from streamscale.engine.operators import series_times, source
-from streamscale.engine.operators.source_cut import combine_proposals
-from streamscale.engine.protocol import EpochWatermark, IdleRule
+from streamscale.engine.sources import operator as source
+from streamscale.engine.sources.cut import combine_proposals
 from streamscale.engine.worker import executor, origins
 from streamscale.graph.watermark import Watermark
+from streamscale.protocol.worker import EpochWatermark, IdleRule
 from tests.engine.worker.random_jobs import copy_value, expire_state, fold_value
 from tests.engine.worker.test_replay import (
     FINAL_TIME_MS,

@@ -4,9 +4,9 @@ from types import SimpleNamespace
 import numpy as np
 
 from streamscale import Job
-from streamscale.engine.protocol import MetricsReport
 from streamscale.engine.worker import meter, runtime
 from streamscale.engine.worker.slot_budget import BusyClock
+from streamscale.protocol.worker import MetricsReport
 from tests.support.workers import ListSource
 
 

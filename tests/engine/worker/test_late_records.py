@@ -1,8 +1,8 @@
 import pytest
 
 from streamscale import Job
-from streamscale.cluster.coordinator.late_records import LateRecordTracker
-from streamscale.engine.protocol import EpochDone
+from streamscale.cluster.coordinator.event_time.late_records import LateRecordTracker
+from streamscale.protocol.worker import EpochDone
 from tests.support.workers import ListSource
 
 

@@ -1,7 +1,7 @@
 import random
 import threading
 
-from streamscale.engine.protocol import EpochDone
+from streamscale.protocol.worker import EpochDone
 from tests.engine.operators.test_keyed_state import run_checkpoint
 from tests.engine.operators.test_operators import define_job
 

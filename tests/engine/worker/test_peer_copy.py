@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from streamscale.engine import protocol
 from streamscale.engine.exchange.messages import StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.worker import next_generation
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.protocol import worker as protocol
 from tests.engine.worker.test_switch import build_counting_job
 
 OLD_SLOT, NEW_SLOT = Slot("node", 0), Slot("node", 1)

@@ -5,10 +5,10 @@ import time
 
 import pytest
 
-from streamscale.engine.protocol import MetricsReport, Prefetched, Progress
 from streamscale.engine.worker import attempt, runtime, slot_budget
 from streamscale.engine.worker.progress import read_current_operator
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.protocol.worker import MetricsReport, Prefetched, Progress
 from tests.engine.operators.test_operators import define_job
 from tests.support.workers import WorkerFailedError, WorkerHarness
 

@@ -6,14 +6,14 @@ import pytest
 import xxhash
 
 from streamscale import Batch, Job, Sink, get_context
+from streamscale.api.connectors import RejectedRecordsError
+from streamscale.api.sink_repair import get_dead_letter_variable
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.checkpoint.references import OutputInfo, OutputRef
-from streamscale.engine.connectors.base import RejectedRecordsError
-from streamscale.engine.encoding import encode_batch
-from streamscale.engine.protocol import Commit, Published
-from streamscale.engine.sink_repair import get_dead_letter_variable
-from streamscale.engine.worker.publisher import Publisher
-from streamscale.engine.worker.publisher_group import PublisherGroup
+from streamscale.engine.publishing.publisher import Publisher
+from streamscale.engine.publishing.publisher_group import PublisherGroup
+from streamscale.protocol.worker import Commit, Published
+from streamscale.records.encoding import encode_batch
 from tests.support.workers import ListSource
 
 

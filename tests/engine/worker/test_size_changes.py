@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from streamscale import Job
-from streamscale.engine import protocol
+from streamscale.protocol import worker as protocol
 from tests.support.workers import ListSource
 
 VALUE_SIZES = [10, 20, 3 << 20, (3 << 20) + 10, 10, 20]

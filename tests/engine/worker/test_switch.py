@@ -5,7 +5,7 @@ from concurrent.futures import Future
 import numpy as np
 
 from streamscale import Job
-from streamscale.engine import protocol
+from streamscale.protocol import worker as protocol
 from tests.support.workers import ListSource
 
 PARTITION_COUNT = 2

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from streamscale import Job
-from streamscale.engine.ordering import MERGE_RANK_BITS
-from streamscale.engine.protocol import EpochDone
 from streamscale.graph.watermark import Watermark
+from streamscale.protocol.worker import EpochDone
+from streamscale.records.ordering import MERGE_RANK_BITS
 from tests.engine.worker.random_jobs import get_firing_order
 from tests.engine.worker.tracked_run import TrackedRun
 from tests.support.workers import ListSource

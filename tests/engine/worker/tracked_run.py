@@ -5,9 +5,9 @@ import itertools
 import msgspec
 
 from streamscale.checkpoint.shard_state import CommittedJob
-from streamscale.cluster.coordinator.epochs import EpochTracker
-from streamscale.cluster.coordinator.timer_waits import TimerWaits
-from streamscale.engine.protocol import EpochAbandoned, EpochDone
+from streamscale.cluster.coordinator.epochs.acknowledgements import EpochTracker
+from streamscale.cluster.coordinator.event_time.timer_waits import TimerWaits
+from streamscale.protocol.worker import EpochAbandoned, EpochDone
 
 
 class TrackedRun:

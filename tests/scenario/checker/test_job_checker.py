@@ -8,7 +8,7 @@ import pytest
 
 from streamscale.checkpoint.manifest import Checkpoint, EpochCut
 from streamscale.checkpoint.references import OutputInfo, OutputRef
-from streamscale.engine.batch import Batch, concatenate_batches
+from streamscale.records.batch import Batch, concatenate_batches
 from streamscale.scenario.checker.job_checker import JobChecker
 from streamscale.scenario.measurements import OutputViolations
 from streamscale.scenario.synthetic.records import OperatorLogic, compute_digest_terms, generate_events

@@ -1,6 +1,6 @@
 import pytest
 
-from streamscale.engine.context import JobContext
+from streamscale.api.context import JobContext
 from streamscale.scenario.synthetic import clock, costs
 from streamscale.scenario.synthetic.definition import RunParameters
 from tests.support.scenarios import build_event, build_operator, create_scenario
@@ -22,7 +22,7 @@ class VirtualTime:
 def virtual_time(monkeypatch):
     virtual_time = VirtualTime()
     context = JobContext(variables={"start_time_s": "0"}, parallelism={"store": 4}, subtask_indexes={"store": [1]})
-    monkeypatch.setattr("streamscale.engine.context._context", context)
+    monkeypatch.setattr("streamscale.api.context._context", context)
     monkeypatch.setattr(costs, "time", virtual_time)
     monkeypatch.setattr(clock, "time", virtual_time)
     return virtual_time

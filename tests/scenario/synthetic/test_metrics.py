@@ -3,8 +3,8 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from streamscale.api.context import JobContext
 from streamscale.autoscaler.metrics import OperatorMetrics
-from streamscale.engine.context import JobContext
 from streamscale.scenario.bench.resources import sum_busy_time
 from streamscale.scenario.synthetic.clock import RunClock
 from streamscale.scenario.synthetic.definition import RunParameters
@@ -19,7 +19,7 @@ def filter_reports(tmp_path, events, subtask_index=0):
         variables={"start_time_s": "0"}, parallelism={"counter": 4}, subtask_indexes={"counter": [subtask_index]}
     )
     reports = []
-    with mock.patch("streamscale.engine.context._context", context), mock.patch("time.time", return_value=0) as now:
+    with mock.patch("streamscale.api.context._context", context), mock.patch("time.time", return_value=0) as now:
         metrics_filter = MetricsFilter(job, RunClock(RunParameters(100, 1, str(tmp_path)), job.events))
         for second in range(8):
             now.return_value = second

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from streamscale.checkpoint.bundle import BundleKind, BundlePart, generate_bundle_path, write_bundle
 from streamscale.checkpoint.references import ObjectRange, OutputRef, SegmentRef
 from streamscale.cluster.node_protocol import RelayedEvent
-from streamscale.engine.protocol import EpochDone, Stalled
+from streamscale.protocol.worker import EpochDone, Stalled
 from streamscale.storage.base import ObjectStore, StoreError
 
 MAX_DELAY_S = 0.25

@@ -1,12 +1,15 @@
-"""Keeps workers' deleted input files readable after those workers exit. See journal/deleted-file-after-a-crash.md."""
+"""Keeps workers' deleted input files readable after those workers exit.
+
+See journal/bugs/deleted-file-after-a-crash.md.
+"""
 
 import asyncio
 import os
 import resource
 
 from streamscale.cluster.agent.worker_process import WorkerProcess
-from streamscale.engine.connectors.departed_file import HANDOVER_TIMEOUT_S, find_entry
-from streamscale.engine.protocol import InputFileDeleted
+from streamscale.connectors.files.departed_file import HANDOVER_TIMEOUT_S, find_entry
+from streamscale.protocol.worker import InputFileDeleted
 
 _POLL_INTERVAL_S = 1.0
 # A worker closes a file before the checkpoint with its last records is committed.

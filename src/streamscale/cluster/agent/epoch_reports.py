@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from streamscale.cluster.report_merging import ReportMerger
-from streamscale.engine.protocol import EpochDone, SourceBacklog, StartEpoch
+from streamscale.protocol.worker import EpochDone, SourceBacklog, StartEpoch
 
 
 class OutgoingEvent(NamedTuple):

@@ -13,10 +13,10 @@ from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.worker_process import WorkerExit, WorkerProcess
 from streamscale.cluster.config import AgentConfig
 from streamscale.cluster.records import ProgramRef, build_node_capacity, decode_record
-from streamscale.engine.protocol import JobProgram, WorkerEvent
 from streamscale.engine.worker.config import WorkerConfig
 from streamscale.graph.assignment import Slot
 from streamscale.graph.outline import GraphOutline
+from streamscale.protocol.worker import JobProgram, WorkerEvent
 from streamscale.storage.base import ObjectStore
 from streamscale.transport.credentials import Credentials
 

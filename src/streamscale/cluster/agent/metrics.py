@@ -1,7 +1,7 @@
 """Merges the metrics of one job's workers, so that a coordinator's messages grow with nodes, not subtasks."""
 
 from streamscale.autoscaler.metrics import OperatorMetrics, merge_operator_metrics
-from streamscale.engine.protocol import MetricsReport
+from streamscale.protocol.worker import MetricsReport
 
 # Workers report at whole seconds.
 _MAX_WAIT_S = 0.25

@@ -27,7 +27,8 @@ from streamscale.cluster.node_protocol import (
     WorkersSet,
 )
 from streamscale.cluster.records import ProgramRef
-from streamscale.engine.protocol import (
+from streamscale.graph.outline import GraphOutline
+from streamscale.protocol.worker import (
     Deploy,
     EpochDone,
     Failed,
@@ -37,7 +38,6 @@ from streamscale.engine.protocol import (
     StartEpoch,
     WorkerEvent,
 )
-from streamscale.graph.outline import GraphOutline
 from streamscale.scheduler.admission import find_refusal
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectStore

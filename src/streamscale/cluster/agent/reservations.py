@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from streamscale.engine.protocol import MetricsReport
+from streamscale.protocol.worker import MetricsReport
 from streamscale.scheduler.admission import Reservation
 
 

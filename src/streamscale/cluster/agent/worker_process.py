@@ -14,10 +14,10 @@ import msgspec
 from streamscale.cluster.agent.fork_server import TRACEBACK_FILE_NAME, TRACEBACK_SIGNAL
 from streamscale.cluster.agent.forking import ForkClient, ForkedProcess
 from streamscale.cluster.agent.oom_kills import read_oom_kill_count
-from streamscale.engine.protocol import WorkerEvent
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
 from streamscale.engine.worker.progress import read_current_operator
 from streamscale.error_messages import get_error_message
+from streamscale.protocol.worker import WorkerEvent
 from streamscale.redaction import mark_private
 from streamscale.transport.connection import Connection
 from streamscale.transport.endpoints import adopt_socket

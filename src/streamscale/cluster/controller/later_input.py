@@ -1,10 +1,10 @@
 """Finds the partitions that a job began to read after a savepoint, also under another source name. No I/O."""
 
+from streamscale.api.connectors import DELETED_OFFSET
 from streamscale.checkpoint.shard_state import CommittedJob, Savepoint
 from streamscale.cluster.controller.job_changes import get_current_version
 from streamscale.cluster.records import JobRecord
 from streamscale.cluster.submission import SourcePosition, SourceSuccessor
-from streamscale.engine.connectors.base import DELETED_OFFSET
 
 
 def build_position(record: JobRecord, job: CommittedJob, savepoint: Savepoint, source: str) -> SourcePosition:

@@ -48,10 +48,10 @@ from streamscale.cluster.records import (
     encode_program,
 )
 from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
-from streamscale.engine.protocol import UNDECLARED_FIELDS, JobProgram
 from streamscale.engine.state.omitted_defaults import inherit_omitted_defaults
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph, OperatorSpec
+from streamscale.protocol.worker import UNDECLARED_FIELDS, JobProgram
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
 

@@ -6,21 +6,21 @@ from collections.abc import Collection
 
 import msgspec
 
+from streamscale.api.sink_repair import DEFERRAL_REASON
 from streamscale.checkpoint.manifest import Checkpoint, Deployment, RescaleRecord
 from streamscale.checkpoint.receipts import select_unpublished
-from streamscale.cluster.coordinator import attempt_phases as phases
 from streamscale.cluster.coordinator.context import JobContext
-from streamscale.cluster.coordinator.deploys import Deployer, PreviousAttempt, build_deploy
-from streamscale.cluster.coordinator.epochs import CheckpointDraft, EpochTracker
-from streamscale.cluster.coordinator.measurements import LOAD_REPORT_INTERVAL_S
-from streamscale.cluster.coordinator.publication import (
+from streamscale.cluster.coordinator.epochs import attempt_phases as phases
+from streamscale.cluster.coordinator.epochs.acknowledgements import CheckpointDraft, EpochTracker
+from streamscale.cluster.coordinator.epochs.publication import (
     PublicationQueue,
     distribute_parts,
 )
+from streamscale.cluster.coordinator.measurements import LOAD_REPORT_INTERVAL_S
+from streamscale.cluster.coordinator.recovery.deploys import Deployer, PreviousAttempt, build_deploy
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
-from streamscale.engine.protocol import CancelPrefetch, Commit, EpochDone, PartPublished, SourceBacklog, StartEpoch
-from streamscale.engine.sink_repair import DEFERRAL_REASON
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.protocol.worker import CancelPrefetch, Commit, EpochDone, PartPublished, SourceBacklog, StartEpoch
 
 STALL_REPORT_DELAY_S = 10.0
 

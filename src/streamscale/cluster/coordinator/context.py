@@ -7,12 +7,12 @@ from streamscale.checkpoint.manifest import Checkpoint, Deployment, JobCommit, R
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.checkpoint.shard_state import ShardState
-from streamscale.cluster.coordinator.freshness import FreshnessTracker
+from streamscale.cluster.coordinator.epochs.freshness import FreshnessTracker
+from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
+from streamscale.cluster.coordinator.event_time.timer_waits import TimerWaits
 from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.measurements import JobMeasurements
 from streamscale.cluster.coordinator.nodes import NodeTable
-from streamscale.cluster.coordinator.pacing import EpochPacer
-from streamscale.cluster.coordinator.timer_waits import TimerWaits
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.recent_events import RecentEvents
 from streamscale.cluster.records import JobEvent, JobRecord, RescaleRequest, get_bounds

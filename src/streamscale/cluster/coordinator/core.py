@@ -18,8 +18,8 @@ from streamscale.cluster.coordinator.states import WithAttempt
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT, NodeReport, NodeStatus, WorkersSet
 from streamscale.cluster.records import JobRecord, JobSummary
-from streamscale.engine.protocol import MetricsReport
 from streamscale.graph.assignment import Slot
+from streamscale.protocol.worker import MetricsReport
 
 INTERNAL_ERROR = "internal error in the coordinator"
 

@@ -10,24 +10,24 @@ import msgspec
 from streamscale.checkpoint.manifest import JobCommit
 from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
-from streamscale.cluster.coordinator.epochs import CheckpointDraft
-from streamscale.cluster.coordinator.planning import AssignmentPlanner
-from streamscale.cluster.coordinator.publication_drain import PublicationDrain
-from streamscale.cluster.coordinator.requests import (
+from streamscale.cluster.coordinator.epochs.acknowledgements import CheckpointDraft
+from streamscale.cluster.coordinator.epochs.publication_drain import PublicationDrain
+from streamscale.cluster.coordinator.recovery.retries import STABLE_ATTEMPT_S, RetryPolicy
+from streamscale.cluster.coordinator.rescaling.planning import AssignmentPlanner
+from streamscale.cluster.coordinator.rescaling.requests import (
     WITHDRAWAL_REASON,
     clear_request,
     find_bounds_violation,
     find_request_error,
 )
-from streamscale.cluster.coordinator.rescale import (
+from streamscale.cluster.coordinator.rescaling.rescale import (
     end_orphaned_rescale,
     end_request_without_movement,
     refuse_request,
 )
-from streamscale.cluster.coordinator.rescale_outcome import OutcomeReporter
-from streamscale.cluster.coordinator.reservations import RESERVATION_UPDATE_INTERVAL_S, ReservationUpdater
-from streamscale.cluster.coordinator.retries import STABLE_ATTEMPT_S, RetryPolicy
-from streamscale.cluster.coordinator.state_fit import is_restored_state_too_large
+from streamscale.cluster.coordinator.rescaling.rescale_outcome import OutcomeReporter
+from streamscale.cluster.coordinator.rescaling.reservations import RESERVATION_UPDATE_INTERVAL_S, ReservationUpdater
+from streamscale.cluster.coordinator.rescaling.state_fit import is_restored_state_too_large
 from streamscale.cluster.coordinator.states import (
     AttemptEnded,
     Event,
@@ -49,9 +49,9 @@ from streamscale.cluster.coordinator.transitions import TRANSITIONS, is_abortabl
 from streamscale.cluster.coordinator.workers import group_by_node
 from streamscale.cluster.node_protocol import WorkersSet
 from streamscale.cluster.records import JobEvent, JobRecord, JobSummary
-from streamscale.engine import protocol
 from streamscale.graph.assignment import Assignment, Slot, get_node_ids
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol import worker as protocol
 
 POLL_INTERVAL_S = 0.25
 # A cancelled job gets this long to commit and publish what it has read.

@@ -10,13 +10,13 @@ from numpy.typing import NDArray
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics, merge_operator_metrics
 from streamscale.autoscaler.samples import subtract_counters
 from streamscale.checkpoint.manifest import SubtaskLoad
-from streamscale.cluster.coordinator.key_group_loads import KeyGroupLoadEstimate
-from streamscale.engine.protocol import EpochDone, KeyGroupLoad, MetricsReport, PartitionNames, StartEpoch
+from streamscale.cluster.coordinator.rescaling.key_group_loads import KeyGroupLoadEstimate
 from streamscale.graph.assignment import Slot
 from streamscale.graph.balancing import KeyGroupStats
 from streamscale.graph.fitting import count_subtasks_for_key_groups
 from streamscale.graph.key_groups import get_partition_key_group
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol.worker import EpochDone, KeyGroupLoad, MetricsReport, PartitionNames, StartEpoch
 
 # The load, in records, that a partition has in addition to its traffic, so that idle partitions are spread too.
 _IDLE_PARTITION_LOAD = 1e-3

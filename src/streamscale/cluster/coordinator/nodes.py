@@ -6,8 +6,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from streamscale.cluster.coordinator.liveness import SilenceDetector
-from streamscale.cluster.coordinator.store_faults import StoreFaultDetector
+from streamscale.cluster.coordinator.recovery.liveness import SilenceDetector
+from streamscale.cluster.coordinator.recovery.store_faults import StoreFaultDetector
 from streamscale.cluster.node_protocol import HostedJob, NodeStatus
 from streamscale.scheduler.demand import NodeResources
 

@@ -8,9 +8,9 @@ from typing import Literal
 
 from streamscale.checkpoint.manifest import Deployment
 from streamscale.cluster.coordinator.attempt import Attempt
-from streamscale.cluster.coordinator.launch import Launch
-from streamscale.cluster.coordinator.prefetch import PrefetchRounds
-from streamscale.cluster.coordinator.rescale import Rescale
+from streamscale.cluster.coordinator.recovery.launch import Launch
+from streamscale.cluster.coordinator.rescaling.prefetch import PrefetchRounds
+from streamscale.cluster.coordinator.rescaling.rescale import Rescale
 from streamscale.cluster.records import RescaleRequest
 from streamscale.graph.assignment import Assignment
 

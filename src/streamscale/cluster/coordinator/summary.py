@@ -5,9 +5,9 @@ import msgspec
 from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.cluster.coordinator.context import JobContext
-from streamscale.cluster.coordinator.requests import DISK_ERROR_PREFIX
-from streamscale.cluster.coordinator.retries import RetryPolicy
-from streamscale.cluster.coordinator.start_assignment import get_large_key_group_bytes
+from streamscale.cluster.coordinator.recovery.retries import RetryPolicy
+from streamscale.cluster.coordinator.rescaling.requests import DISK_ERROR_PREFIX
+from streamscale.cluster.coordinator.rescaling.start_assignment import get_large_key_group_bytes
 from streamscale.cluster.coordinator.states import State, WithAttempt, WithRescale
 from streamscale.cluster.records import JobState, JobSummary
 from streamscale.graph.watermark import NO_WATERMARK_MS

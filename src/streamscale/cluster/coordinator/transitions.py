@@ -10,11 +10,11 @@ from collections.abc import Callable
 from typing import Any
 
 from streamscale.cluster.coordinator.attempt import Attempt
-from streamscale.cluster.coordinator.attempt_phases import SwitchComplete
 from streamscale.cluster.coordinator.context import JobContext
-from streamscale.cluster.coordinator.launch import LAUNCH_TIMEOUT_S, Launch
-from streamscale.cluster.coordinator.prefetch import PrefetchRounds
-from streamscale.cluster.coordinator.rescale import Rescale
+from streamscale.cluster.coordinator.epochs.attempt_phases import SwitchComplete
+from streamscale.cluster.coordinator.recovery.launch import LAUNCH_TIMEOUT_S, Launch
+from streamscale.cluster.coordinator.rescaling.prefetch import PrefetchRounds
+from streamscale.cluster.coordinator.rescaling.rescale import Rescale
 from streamscale.cluster.coordinator.states import (
     AttemptEnded,
     Event,

@@ -16,9 +16,9 @@ from streamscale.cluster.node_protocol import (
     compress_command,
 )
 from streamscale.cluster.records import JobRecord
-from streamscale.engine.protocol import Deploy, Prefetch, WorkerCommand
 from streamscale.graph.assignment import Assignment, Slot, get_slot_shares
 from streamscale.graph.outline import build_graph_outline
+from streamscale.protocol.worker import Deploy, Prefetch, WorkerCommand
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import WORKER_MEMORY_BYTES
 

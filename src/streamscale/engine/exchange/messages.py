@@ -8,17 +8,17 @@ import msgspec
 import numpy as np
 
 from streamscale.buffers import Buffer
-from streamscale.engine.batch import Batch, ColumnLoader
-from streamscale.engine.encoding import (
+from streamscale.graph.watermark import Watermark
+from streamscale.records.batch import Batch, ColumnLoader
+from streamscale.records.encoding import (
     ColumnType,
     decode_column,
     encode_column_ranges,
     get_column_type,
     list_columns,
 )
-from streamscale.engine.lazy_column import LazyColumn
-from streamscale.engine.ordering import OrderedBatch
-from streamscale.graph.watermark import Watermark
+from streamscale.records.lazy_column import LazyColumn
+from streamscale.records.ordering import OrderedBatch
 
 # Copying a larger chunk costs more than another message or another buffer in a write.
 MAX_COPIED_CHUNK_BYTES = 32 << 10

@@ -7,8 +7,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from streamscale.engine.api import Job
-from streamscale.engine.batch import Array
+from streamscale.api.job import Job
 from streamscale.engine.exchange.messages import (
     Chunk,
     LargeChunk,
@@ -19,8 +18,9 @@ from streamscale.engine.exchange.messages import (
     encode_message,
 )
 from streamscale.engine.exchange.relay import RelayHop
-from streamscale.engine.ordering import OrderedBatch
 from streamscale.graph.key_groups import get_key_groups, hash_keys
+from streamscale.records.batch import Array
+from streamscale.records.ordering import OrderedBatch
 
 Routing = Literal["local", "key", "even"]
 

@@ -14,9 +14,9 @@ from contextlib import suppress
 import msgspec
 
 from streamscale.checkpoint.references import ObjectRange, SegmentRef
-from streamscale.engine.protocol import Deploy
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol.worker import Deploy
 from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.transport.connection import Connection, ConnectionHandler, FrameHandler
 

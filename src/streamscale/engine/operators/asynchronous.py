@@ -16,8 +16,8 @@ import uvloop
 
 from streamscale.engine.operators.stateless import REJECTED, ResultKind, build_output
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
-from streamscale.engine.ordering import OrderedBatch
-from streamscale.engine.result_copies import copy_result
+from streamscale.records.ordering import OrderedBatch
+from streamscale.records.result_copies import copy_result
 
 DEFAULT_CONCURRENCY = 200
 DEFAULT_TIMEOUT_S = 60.0

@@ -4,11 +4,11 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
-from streamscale.engine.batch import Array, Batch
 from streamscale.engine.operators.step import ErrorPolicy
 from streamscale.engine.operators.step import OperatorStep as OperatorStep
-from streamscale.engine.ordering import OrderedBatch
 from streamscale.graph.assignment import KeyGroupMask
+from streamscale.records.batch import Array, Batch
+from streamscale.records.ordering import OrderedBatch
 
 if TYPE_CHECKING:
     from streamscale.engine.state.store import StateStore

@@ -8,13 +8,13 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike
 
-from streamscale.engine.batch import Array, build_keys
-from streamscale.engine.columns import build_object_array, convert_exactly
-from streamscale.engine.encoding import encode_value
-from streamscale.engine.grouping import Grouping, group_identities
 from streamscale.engine.state.patched_values import PatchedValues
 from streamscale.errors import InvalidInputError
 from streamscale.graph.key_groups import hash_keys, mix_integers
+from streamscale.records.batch import Array, build_keys
+from streamscale.records.columns import build_object_array, convert_exactly
+from streamscale.records.encoding import encode_value
+from streamscale.records.grouping import Grouping, group_identities
 
 if TYPE_CHECKING:
     from streamscale.engine.operators.base import StatefulOperator

@@ -14,11 +14,18 @@ from typing import Any
 
 import msgspec
 
-from streamscale.engine.tagged_values import get_attributes
+from streamscale.records.tagged_values import get_attributes
 
 # A class's module, qualified name and fields, and the names of the module's other classes with those fields.
 _ClassDescription = tuple[str, str, tuple[str, ...], tuple[str, ...]]
 _PICKLE_METHODS = ("__reduce__", "__reduce_ex__", "__getstate__", "__setstate__")
+# The modules of public classes, as pickles of release 0.5 and earlier name them.
+_MOVED_MODULES = {
+    "streamscale.engine.batch": "streamscale.records.batch",
+    "streamscale.engine.lazy_column": "streamscale.records.lazy_column",
+    "streamscale.engine.connectors.base": "streamscale.api.connectors",
+    "streamscale.engine.context": "streamscale.api.context",
+}
 
 
 class _RecordPickler(pickle.Pickler):
@@ -38,10 +45,18 @@ class _RecordPickler(pickle.Pickler):
         return create_instance, (description, fields), getattr(value, "__dict__", None), None, None, set_attributes
 
 
+class _RecordUnpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        return super().find_class(_MOVED_MODULES.get(module, module), name)
+
+
 def encode_held_record(record: Any) -> bytes:
-    """pickle.loads decodes the result."""
     _RecordPickler(stream := io.BytesIO()).dump(record)
     return stream.getvalue()
+
+
+def decode_held_record(content: bytes) -> Any:
+    return _RecordUnpickler(io.BytesIO(content)).load()
 
 
 def create_instance(description: _ClassDescription, fields: dict[str, Any]) -> Any:
@@ -106,7 +121,7 @@ def _find_matching_classes(module: str, field_names: tuple[str, ...]) -> dict[st
 def _find_class(description: _ClassDescription) -> Any:
     """A class counts as renamed if its module has exactly one new class with the same fields."""
     module, qualified_name, field_names, other_names = description
-    __import__(module)
+    __import__(module := _MOVED_MODULES.get(module, module))
     try:
         return reduce(getattr, qualified_name.split("."), sys.modules[module])
     except AttributeError:

@@ -1,4 +1,7 @@
-"""Calls per-record functions on the state of a batch's keys, and handles their errors. See journal/call-replay.md."""
+"""Calls per-record functions on the state of a batch's keys, and handles their errors.
+
+See journal/bugs/call-replay.md.
+"""
 
 import time
 from collections import defaultdict
@@ -6,13 +9,13 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
 
-from streamscale.engine.batch import Batch, Key
-from streamscale.engine.nesting import validate_nesting
 from streamscale.engine.operators.batch_state import BatchState, read_patched_values
 from streamscale.engine.operators.record_snapshot import RecordSnapshot
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.value_codec import VALUE_COLUMN, ValueCodec
-from streamscale.engine.ordering import OrderedBatch, order_fired_records
+from streamscale.records.batch import Batch, Key
+from streamscale.records.nesting import validate_nesting
+from streamscale.records.ordering import OrderedBatch, order_fired_records
 
 State = TypeVar("State")
 

@@ -7,7 +7,6 @@ from typing import Any
 
 import numpy as np
 
-from streamscale.engine.batch import Array, Batch, Key, build_keys
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
 from streamscale.engine.operators.key_calls import (
@@ -22,10 +21,11 @@ from streamscale.engine.operators.stateless import order_emitted
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep, TimerRun
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
-from streamscale.engine.ordering import OrderedBatch, concatenate_ordered, order_fired_records
 from streamscale.engine.state.due_index import DueCounts
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys
+from streamscale.records.batch import Array, Batch, Key, build_keys
+from streamscale.records.ordering import OrderedBatch, concatenate_ordered, order_fired_records
 
 _NO_TIMER_MS = 2**63 - 1
 _NO_TIMER_FUNCTION = "the function set timer_ms, but the operator has no on_timer function"

@@ -3,9 +3,9 @@
 from functools import cached_property
 from typing import Any
 
-from streamscale.engine.batch import Batch
-from streamscale.engine.encoding import decode_column, encode_column_ranges, get_column_type
-from streamscale.engine.value_copies import copy_value
+from streamscale.records.batch import Batch
+from streamscale.records.encoding import decode_column, encode_column_ranges, get_column_type
+from streamscale.records.value_copies import copy_value
 
 
 class RecordSnapshot:

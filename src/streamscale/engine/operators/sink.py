@@ -2,11 +2,11 @@
 
 from collections.abc import Callable
 
-from streamscale.engine.batch import Batch, concatenate_batches
-from streamscale.engine.connectors.base import Sink
+from streamscale.api.connectors import Sink
 from streamscale.engine.operators.base import Operator, OperatorStep
-from streamscale.engine.ordering import OrderedBatch
-from streamscale.engine.sizes import estimate_batch_bytes
+from streamscale.records.batch import Batch, concatenate_batches
+from streamscale.records.ordering import OrderedBatch
+from streamscale.records.sizes import estimate_batch_bytes
 
 
 class SinkOperator(Operator):

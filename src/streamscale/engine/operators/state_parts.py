@@ -4,11 +4,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from streamscale.engine.grouping import group_identities
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import compute_identities
-from streamscale.engine.ordering import OrderedBatch
 from streamscale.engine.state.values import split_by_size
+from streamscale.records.grouping import group_identities
+from streamscale.records.ordering import OrderedBatch
 
 
 def split_by_state_size(

@@ -8,12 +8,12 @@ from typing import Any, Literal
 
 import numpy as np
 
-from streamscale.engine.batch import Batch
-from streamscale.engine.nesting import find_nesting_errors
 from streamscale.engine.operators.base import Operator
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
-from streamscale.engine.ordering import OrderedBatch
-from streamscale.engine.result_copies import copy_result
+from streamscale.records.batch import Batch
+from streamscale.records.nesting import find_nesting_errors
+from streamscale.records.ordering import OrderedBatch
+from streamscale.records.result_copies import copy_result
 
 # What a per-record function returns: the new record, whether to keep the record, or any number of records.
 ResultKind = Literal["map", "filter", "flat_map"]

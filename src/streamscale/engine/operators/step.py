@@ -7,12 +7,12 @@ from dataclasses import dataclass, field
 from types import GeneratorType
 from typing import Any, Literal, NamedTuple, TypeVar
 
-from streamscale.engine.connectors.base import DeadLetter
-from streamscale.engine.in_band import WatermarkSteps
+from streamscale.api.connectors import DeadLetter
+from streamscale.engine.event_time.in_band import WatermarkSteps
 from streamscale.engine.operators.record_snapshot import RecordSnapshot
-from streamscale.engine.ordering import OrderedBatch
-from streamscale.engine.protocol import EpochWatermark
-from streamscale.engine.value_copies import copy_value
+from streamscale.protocol.worker import EpochWatermark
+from streamscale.records.ordering import OrderedBatch
+from streamscale.records.value_copies import copy_value
 
 Value = TypeVar("Value")
 ErrorPolicy = Literal["fail", "dead_letter"]

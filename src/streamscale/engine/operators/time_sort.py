@@ -1,6 +1,6 @@
 """The functions of Stream.sort_by_time. A key's state is its waiting records, as (event time in ms, pickle).
 
-Records with equal times sort by their origin, which follows the pickle, and then by arrival. pickle.loads ignores it.
+Records with equal times sort by their origin, which follows the pickle, and then by arrival. Unpickling ignores it.
 """
 
 import pickle
@@ -12,11 +12,11 @@ from typing import Any
 
 import numpy as np
 
-from streamscale.engine.operators.held_records import encode_held_record
+from streamscale.engine.operators.held_records import decode_held_record, encode_held_record
 from streamscale.engine.operators.key_calls import KeyContext, RecordFunction
 from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.step import OperatorStep
-from streamscale.engine.ordering import OrderedBatch
+from streamscale.records.ordering import OrderedBatch
 
 WaitingRecords = list[tuple[int, bytes]]
 # An element of OrderedBatch.get_result_origins. It ends with a zero byte, unlike a pickle.
@@ -48,7 +48,7 @@ def hold_record(record_and_origin: tuple[Any, bytes], context: KeyContext[Waitin
 def release_records(context: KeyContext[WaitingRecords]) -> Iterator[Any]:
     waiting = context.state or []
     count = bisect_right(waiting, context.time_ms, key=itemgetter(0))
-    yield from (pickle.loads(content) for _, content in waiting[:count])
+    yield from (decode_held_record(content) for _, content in waiting[:count])
     del waiting[:count]
     context.state, context.timer_ms = waiting or None, waiting[0][0] if waiting else None
 

@@ -5,14 +5,14 @@ from abc import abstractmethod
 
 import numpy as np
 
-from streamscale.engine.batch import Array
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import DUE_COLUMN, BatchState, open_rows
 from streamscale.engine.operators.step import OperatorStep
-from streamscale.engine.ordering import OrderedBatch, concatenate_ordered
-from streamscale.engine.protocol import DueRange
 from streamscale.engine.state.due_index import DueCounts
 from streamscale.engine.state.values import split_by_size
+from streamscale.protocol.worker import DueRange
+from streamscale.records.batch import Array
+from streamscale.records.ordering import OrderedBatch, concatenate_ordered
 
 # A DueRange of several times holds at most this fraction of the total count, or _MIN_RANGE_COUNT if that is more.
 _MAX_RANGE_FRACTION = 1 / 32

@@ -11,14 +11,14 @@ import msgspec
 import numpy as np
 from msgspec import inspect
 
-from streamscale.engine.base_values import convert_numpy_value
-from streamscale.engine.instance_keys import UntypedKey
-from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.field_paths import DICTIONARY_POSITIONS, FieldPath
 from streamscale.engine.state.schema import CLASS_TYPES, format_tag, is_positional, list_union_members
-from streamscale.engine.tagged_values import SCALAR_TYPES, get_attributes
-from streamscale.engine.time_values import encode_time, is_zone_stored
-from streamscale.engine.value_copies import pickle_records
+from streamscale.protocol.worker import UNDECLARED_FIELDS
+from streamscale.records.base_values import convert_numpy_value
+from streamscale.records.instance_keys import UntypedKey
+from streamscale.records.tagged_values import SCALAR_TYPES, get_attributes
+from streamscale.records.time_values import encode_time, is_zone_stored
+from streamscale.records.value_copies import pickle_records
 
 _ANY = inspect.AnyType()
 

@@ -12,17 +12,17 @@ from zlib import adler32
 import msgspec
 from msgspec import inspect
 
-from streamscale.engine.context import get_context
-from streamscale.engine.encoding import encode_value
-from streamscale.engine.instance_keys import decode_untyped
+from streamscale.api.context import get_context
 from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState, read_patched_values, write_patched_values
 from streamscale.engine.operators.set_order import build_set_sorter
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
 from streamscale.engine.operators.value_identity import are_identical
-from streamscale.engine.protocol import UNDECLARED_FIELDS
 from streamscale.engine.state.field_paths import FieldPath
 from streamscale.engine.state.schema import has_class_fields
-from streamscale.engine.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged_state
+from streamscale.protocol.worker import UNDECLARED_FIELDS
+from streamscale.records.encoding import encode_value
+from streamscale.records.instance_keys import decode_untyped
+from streamscale.records.tagged_values import SCALAR_TYPES, decode_tagged, encode_tagged_state
 
 VALUE_COLUMN = "value"
 VALUE_SCHEMA = {VALUE_COLUMN: BYTES_TYPE}

@@ -6,8 +6,8 @@ from typing import Any
 
 import msgspec
 
-from streamscale.engine.tagged_values import SCALAR_TYPES, STANDARD_TYPES, get_attributes, list_elements
-from streamscale.engine.time_values import encode_time, is_zone_stored
+from streamscale.records.tagged_values import SCALAR_TYPES, STANDARD_TYPES, get_attributes, list_elements
+from streamscale.records.time_values import encode_time, is_zone_stored
 
 
 def are_identical(written: list[Any], decoded: list[Any]) -> bool:

@@ -8,17 +8,17 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from streamscale.engine.batch import Array, Batch, Key
-from streamscale.engine.connectors.base import DeadLetter
+from streamscale.api.connectors import DeadLetter
 from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
 from streamscale.engine.operators.key_calls import KeyContext, create_key_calls
 from streamscale.engine.operators.stateless import REJECTED, build_output
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
-from streamscale.engine.ordering import OrderedBatch, order_fired_records
-from streamscale.engine.result_copies import copy_result
 from streamscale.engine.state.due_index import DueCounts
+from streamscale.records.batch import Array, Batch, Key
+from streamscale.records.ordering import OrderedBatch, order_fired_records
+from streamscale.records.result_copies import copy_result
 
 AddBatchFunction = Callable[[Batch, BatchState], None]
 # Receives the state of the closing windows and their end times in ms; returns one row for each.

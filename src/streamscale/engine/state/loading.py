@@ -8,7 +8,6 @@ from functools import partial
 import numpy as np
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, SegmentRef
-from streamscale.engine.grouping import group_identities
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.index import NO_ROW
 from streamscale.engine.state.layout import OFFSET_MASK, Records, view_opaque
@@ -17,6 +16,7 @@ from streamscale.engine.state.segments import INCLUDED, UNCHANGED, SegmentRows, 
 from streamscale.engine.state.sources import ByteSource, create_memory_source
 from streamscale.engine.state.table import RowTable
 from streamscale.graph.assignment import KeyGroupMask
+from streamscale.records.grouping import group_identities
 from streamscale.storage.base import CorruptObjectError
 
 # Yields True after a step of work, and False when it must wait for a background thread.

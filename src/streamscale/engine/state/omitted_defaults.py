@@ -17,9 +17,9 @@ from msgspec.structs import astuple, replace
 
 from streamscale.engine.state.field_paths import DICTIONARY_POSITIONS, FieldPath
 from streamscale.engine.state.schema import CLASS_TYPES, format_tag, list_union_members
-from streamscale.engine.value_digests import compute_digest
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph
+from streamscale.submission.value_digests import compute_digest
 
 
 class _ClassReference(msgspec.Struct, array_like=True):

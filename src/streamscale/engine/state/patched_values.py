@@ -8,7 +8,7 @@ See journal/value-patches.md.
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import count
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 import numpy as np
 import xxhash
@@ -19,9 +19,6 @@ from streamscale.engine.state.patches import apply_patch, compose_patches, compu
 from streamscale.engine.state.table import RowTable
 from streamscale.graph.key_groups import Hashes, mix_integers
 from streamscale.storage.base import CorruptObjectError
-
-if TYPE_CHECKING:
-    from streamscale.engine.state.access import StateAccess
 
 # A shorter value costs less CPU time to upload than to compare. Stored state depends on this: it must never rise.
 MIN_PATCHED_BYTES = 1024
@@ -36,10 +33,20 @@ _CHECKSUM_BYTES = 8
 _IDENTITY_SALT = np.uint64(0x7061746368726F77)
 
 
+class _ValueStore(Protocol):
+    def read_bytes(self, column: str, rows: Rows) -> list[bytes]: ...
+
+    def write_bytes(self, column: str, rows: Rows, values: Sequence[bytes]) -> None: ...
+
+    def delete(self, rows: Rows) -> None: ...
+
+    def find_auxiliary_rows(self, hashes: Hashes, tags: Hashes) -> Rows: ...
+
+
 class PatchedValues:
     """The values of some rows in a bytes column that is accessed in no other way. It allows one write."""
 
-    def __init__(self, store: "StateAccess", table: RowTable, column: str, rows: Rows) -> None:
+    def __init__(self, store: _ValueStore, table: RowTable, column: str, rows: Rows) -> None:
         self._store, self._table, self._column, self._rows = store, table, column, rows
         self.values = store.read_bytes(column, rows)
         self._base_lengths = list(map(len, self.values))

@@ -4,25 +4,16 @@ import math
 import time
 from collections.abc import Callable
 
+from streamscale.api.connectors import DeadLetter, Source
+from streamscale.api.context import get_context
 from streamscale.autoscaler.metrics import OperatorMetrics
-from streamscale.engine.connectors.base import DeadLetter, Source
-from streamscale.engine.context import get_context
 from streamscale.engine.exchange.messages import StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.operators.asynchronous import get_call_thread
 from streamscale.engine.operators.sink import SinkOperator
-from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.protocol import (
-    CheckpointRequest,
-    Commit,
-    Deploy,
-    EpochDone,
-    OutputLost,
-    PartPublished,
-    Prefetch,
-    Published,
-    StartEpoch,
-)
+from streamscale.engine.publishing.publisher import Publisher
+from streamscale.engine.publishing.publisher_group import PublisherGroup
+from streamscale.engine.sources.operator import SourceReader
 from streamscale.engine.worker.cycle_collection import defer_cycle_collection, resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.executor import Executor
@@ -30,8 +21,6 @@ from streamscale.engine.worker.lookahead import list_blocked_operators
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.next_generation import NextGeneration
 from streamscale.engine.worker.plan import WorkerPlan
-from streamscale.engine.worker.publisher import Publisher
-from streamscale.engine.worker.publisher_group import PublisherGroup
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
     ConfirmCutTask,
@@ -45,6 +34,17 @@ from streamscale.engine.worker.tasks import (
 )
 from streamscale.engine.worker.uploads import Uploader
 from streamscale.engine.worker.work_timer import WorkTimer
+from streamscale.protocol.worker import (
+    CheckpointRequest,
+    Commit,
+    Deploy,
+    EpochDone,
+    OutputLost,
+    PartPublished,
+    Prefetch,
+    Published,
+    StartEpoch,
+)
 
 _LONG_TASK_S = 1.0
 

@@ -2,9 +2,9 @@
 
 import msgspec
 
-from streamscale.engine.protocol import JobProgram
 from streamscale.graph.assignment import Slot
 from streamscale.graph.outline import GraphOutline
+from streamscale.protocol.worker import JobProgram
 from streamscale.transport.credentials import Credentials
 
 

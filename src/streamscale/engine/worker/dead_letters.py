@@ -2,8 +2,8 @@
 
 import msgspec
 
-from streamscale.engine.connectors.base import DeadLetter
-from streamscale.engine.encoding import encode_output_values
+from streamscale.api.connectors import DeadLetter
+from streamscale.records.encoding import encode_output_values
 
 
 def complete_dead_letter(letter: DeadLetter, operator: str) -> DeadLetter:

@@ -5,19 +5,19 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from streamscale.engine.api import Job
+from streamscale.api.job import Job
 from streamscale.engine.exchange.messages import PeerMessage
 from streamscale.engine.exchange.shared_reads import SharedSegmentReader
 from streamscale.engine.operators.base import StatefulOperator
-from streamscale.engine.protocol import WorkerEvent
+from streamscale.engine.publishing.publisher import Repetition
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.progress import OperatorMarker
-from streamscale.engine.worker.publisher import Repetition
 from streamscale.engine.worker.setups import SetupRunner
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol.worker import WorkerEvent
 from streamscale.storage.base import ObjectStore
 
 

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from streamscale.engine.operators.step import OperatorStep
-from streamscale.engine.ordering import OrderedBatch
-from streamscale.engine.protocol import TimerBacklog
 from streamscale.engine.worker.memory import MemoryBudget, read_anonymous_bytes
 from streamscale.engine.worker.tasks import Epoch, TaskQueue
 from streamscale.graph.watermark import NO_WATERMARK_MS
+from streamscale.protocol.worker import TimerBacklog
+from streamscale.records.ordering import OrderedBatch
 
 _WINDOW_S = 1.0
 _RECORD_BYTES = 128  # of a small record in a batch, with the arrays that order it

@@ -7,15 +7,16 @@ from functools import partial
 import xxhash
 
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, OutputRef
-from streamscale.engine.batch import Batch, fan_out_check
-from streamscale.engine.encoding import encode_batch
+from streamscale.engine.event_time.in_band import find_source_ceilings_ms
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks, encode_message
-from streamscale.engine.in_band import find_source_ceilings_ms
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.sink import SinkOperator
-from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.operators.source_cut import (
+from streamscale.engine.operators.state_parts import split_by_state_size
+from streamscale.engine.operators.step import OperatorStep, SourceLocation
+from streamscale.engine.operators.timed import TimedOperator
+from streamscale.engine.publishing.publisher_group import PublisherGroup
+from streamscale.engine.sources.cut import (
     CombinedCut,
     CutConfirmation,
     combine_proposals,
@@ -23,26 +24,13 @@ from streamscale.engine.operators.source_cut import (
     decode_proposal,
     find_ceiling_horizon,
 )
-from streamscale.engine.operators.state_parts import split_by_state_size
-from streamscale.engine.operators.step import OperatorStep, SourceLocation
-from streamscale.engine.operators.timed import TimedOperator
-from streamscale.engine.ordering import (
-    OrderedBatch,
-    append_fired_records,
-    concatenate_ordered,
-    count_fired_records,
-    count_source_records,
-)
-from streamscale.engine.protocol import EpochWatermark, PartitionNames
-from streamscale.engine.result_copies import copy_result_batch
-from streamscale.engine.sizes import estimate_batch_bytes, estimate_bytes
+from streamscale.engine.sources.operator import SourceReader
 from streamscale.engine.worker.dead_letters import complete_dead_letter
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochGuard
 from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.key_functions import replace_keys
 from streamscale.engine.worker.origins import discover_partitions, fire_due, read_source, start_reading
-from streamscale.engine.worker.publisher_group import PublisherGroup
 from streamscale.engine.worker.size_changes import SizeChangeFilter
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
@@ -57,6 +45,18 @@ from streamscale.engine.worker.tasks import (
 )
 from streamscale.engine.worker.uploads import Uploader
 from streamscale.engine.worker.work_timer import WorkTimer
+from streamscale.protocol.worker import EpochWatermark, PartitionNames
+from streamscale.records.batch import Batch, fan_out_check
+from streamscale.records.encoding import encode_batch
+from streamscale.records.ordering import (
+    OrderedBatch,
+    append_fired_records,
+    concatenate_ordered,
+    count_fired_records,
+    count_source_records,
+)
+from streamscale.records.result_copies import copy_result_batch
+from streamscale.records.sizes import estimate_batch_bytes, estimate_bytes
 
 
 class Executor:

@@ -1,9 +1,9 @@
 """Describes an exception in a worker to the job's user."""
 
 from streamscale.engine.operators.step import RecordError
-from streamscale.engine.program import format_job_traceback
 from streamscale.engine.worker.setups import SetupError
 from streamscale.error_messages import describe_error
+from streamscale.submission.program import format_job_traceback
 
 _MAX_REASON_LENGTH = 9000
 

@@ -7,7 +7,7 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from streamscale.engine.api import Job, Vertex
+from streamscale.api.job import Job, Vertex
 from streamscale.errors import InvalidInputError
 from streamscale.graph.outline import GraphOutline, OperatorOutline, build_graph_outline
 from streamscale.graph.spec import Edge

@@ -2,8 +2,12 @@
 
 import msgspec
 
+from streamscale.engine.event_time.in_band import (
+    compute_in_band_watermarks,
+    decode_reader_steps,
+    estimate_read_ahead_ms,
+)
 from streamscale.engine.exchange.messages import Chunk
-from streamscale.engine.in_band import compute_in_band_watermarks, decode_reader_steps, estimate_read_ahead_ms
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.worker.tasks import Epoch
 from streamscale.graph.watermark import Watermark

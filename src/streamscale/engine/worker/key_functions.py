@@ -2,12 +2,12 @@
 
 from operator import itemgetter
 
-from streamscale.engine.api import KeyFunction, RecordKeyFunction, Vertex
-from streamscale.engine.batch import Array, Batch, build_keys
+from streamscale.api.job import KeyFunction, RecordKeyFunction, Vertex
 from streamscale.engine.operators.record_snapshot import RecordSnapshot
 from streamscale.engine.operators.stateless import REJECTED, call_per_record
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep, RecordError
-from streamscale.engine.ordering import OrderedBatch
+from streamscale.records.batch import Array, Batch, build_keys
+from streamscale.records.ordering import OrderedBatch
 
 
 def replace_keys(

@@ -3,12 +3,12 @@
 from concurrent.futures import Future
 from typing import Any
 
-from streamscale.engine.batch import Batch, concatenate_batches
 from streamscale.engine.exchange.messages import decode_chunks
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import compute_identities
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.tasks import Inbox, TaskQueue
+from streamscale.records.batch import Batch, concatenate_batches
 
 
 def list_blocked_operators(environment: WorkerEnvironment, tasks: TaskQueue) -> list[int]:

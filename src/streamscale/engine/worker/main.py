@@ -15,23 +15,23 @@ from typing import NoReturn, TypeVar
 import msgspec
 import uvloop
 
-from streamscale.engine.connectors.departed_file import agent_link
+from streamscale.connectors.files.departed_file import agent_link
 from streamscale.engine.exchange.peers import PeerNetwork
 from streamscale.engine.exchange.shared_reads import SegmentServer, SharedSegmentReader
-from streamscale.engine.output_capture import capture_output
-from streamscale.engine.program import load_job
-from streamscale.engine.protocol import Deploy, Failed, InputFileDeleted, PeerUnreachable, WorkerCommand, WorkerEvent
 from streamscale.engine.state.core_pacer import idle_signal
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.graph_alignment import align_job
 from streamscale.engine.worker.memory import MemoryBudget
+from streamscale.engine.worker.output_capture import capture_output
 from streamscale.engine.worker.runtime import Incoming, WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.error_messages import get_error_message
 from streamscale.errors import InvalidInputError
+from streamscale.protocol.worker import Deploy, Failed, InputFileDeleted, PeerUnreachable, WorkerCommand, WorkerEvent
 from streamscale.storage.factory import open_store
+from streamscale.submission.program import load_job
 from streamscale.transport.connection import Connection
 from streamscale.transport.endpoints import adopt_socket
 

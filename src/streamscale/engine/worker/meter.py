@@ -9,14 +9,14 @@ import numpy as np
 
 from streamscale.autoscaler.metrics import LARGE_KEY_GROUP_SLOTS, OperatorMetrics
 from streamscale.autoscaler.work import GroupWork
-from streamscale.engine.batch import Array
-from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.protocol import KeyGroupLoad
+from streamscale.engine.sources.operator import SourceReader
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.firing_rate import FiringRate
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.graph.assignment import Slot
 from streamscale.graph.key_groups import get_key_groups, get_partition_key_group, hash_keys
+from streamscale.protocol.worker import KeyGroupLoad
+from streamscale.records.batch import Array
 
 _BUSY_WINDOW_REPORT_COUNT = 5
 # Applied at each report, so the hottest key group is that of about the last 20 s.

@@ -14,7 +14,6 @@ from streamscale.checkpoint.references import estimate_read_cost
 from streamscale.engine.exchange.messages import StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
-from streamscale.engine.protocol import COPY_PART_BYTES, PartitionNames, PeerCopy, Prefetch, Prefetched
 from streamscale.engine.state.values import split_by_size
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.failures import describe_failure
@@ -23,6 +22,7 @@ from streamscale.engine.worker.setups import SetupError
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
 from streamscale.graph.transfer import MAX_ADDED_LAG_S, MAX_TRANSFER_FRACTION
+from streamscale.protocol.worker import COPY_PART_BYTES, PartitionNames, PeerCopy, Prefetch, Prefetched
 
 # TLS handshakes are spread over this time per worker of the node, so that they leave CPU time for records.
 _CONNECT_TIME_PER_WORKER_S = 0.03

@@ -4,20 +4,20 @@ import math
 import time
 from collections.abc import Mapping
 
-from streamscale.engine.operators.source import SourceReader
-from streamscale.engine.operators.source_cut import CombinedCut
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.operators.timed import TimedOperator, build_due_ranges
 from streamscale.engine.operators.window import WindowOperator
-from streamscale.engine.ordering import (
-    OrderedBatch,
-)
-from streamscale.engine.protocol import IdleRule
+from streamscale.engine.sources.cut import CombinedCut
+from streamscale.engine.sources.operator import SourceReader
 from streamscale.engine.worker.plan import OperatorPlan
 from streamscale.engine.worker.tasks import (
     Epoch,
 )
 from streamscale.graph.watermark import NO_WATERMARK_MS
+from streamscale.protocol.worker import IdleRule
+from streamscale.records.ordering import (
+    OrderedBatch,
+)
 
 # With this fraction of the record limit, a source still keeps up while another has a far larger backlog.
 _MIN_RECORD_LIMIT_FRACTION = 0.85

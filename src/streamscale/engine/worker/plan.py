@@ -4,9 +4,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from streamscale.engine.api import Job, KeyFunction, RecordKeyFunction
-from streamscale.engine.branch_ranks import compute_branch_ranks
-from streamscale.engine.event_time import (
+from streamscale.api.job import Job, KeyFunction, RecordKeyFunction
+from streamscale.engine.event_time.graph_order import (
     find_in_band_operators,
     find_marking_operators,
     find_related_sources,
@@ -17,6 +16,7 @@ from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot, get_slot_shares
 from streamscale.graph.spec import JobGraph
+from streamscale.records.branch_ranks import compute_branch_ranks
 
 
 @dataclass

@@ -4,12 +4,18 @@ import math
 import threading
 import time
 
-from streamscale.engine.context import get_context
-from streamscale.engine.deploy_bases import DeployBases
+from streamscale.api.context import get_context
 from streamscale.engine.exchange.messages import Handover, LargeChunk, OperatorInput, Records, StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
-from streamscale.engine.output_capture import take_printed_lines
-from streamscale.engine.protocol import (
+from streamscale.engine.worker.attempt import Attempt
+from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.epoch_guard import EpochOverrun
+from streamscale.engine.worker.failures import describe_failure
+from streamscale.engine.worker.output_capture import take_printed_lines
+from streamscale.engine.worker.slot_budget import SlotBudget
+from streamscale.engine.worker.work_timer import WorkTimer
+from streamscale.protocol.deploy_bases import DeployBases
+from streamscale.protocol.worker import (
     CancelPrefetch,
     Commit,
     Deploy,
@@ -25,12 +31,6 @@ from streamscale.engine.protocol import (
     StartEpoch,
     WorkerCommand,
 )
-from streamscale.engine.worker.attempt import Attempt
-from streamscale.engine.worker.environment import WorkerEnvironment
-from streamscale.engine.worker.epoch_guard import EpochOverrun
-from streamscale.engine.worker.failures import describe_failure
-from streamscale.engine.worker.slot_budget import SlotBudget
-from streamscale.engine.worker.work_timer import WorkTimer
 
 Incoming = WorkerCommand | OperatorInput | StateCopy | MessagesLost
 

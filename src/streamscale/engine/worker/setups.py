@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from streamscale.engine.api import Job
+from streamscale.api.job import Job
 from streamscale.engine.operators.asynchronous import get_call_thread
 
 SETUP_TIMEOUT_S = 1800.0

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from streamscale.engine.protocol import KeyGroupLoad
+from streamscale.protocol.worker import KeyGroupLoad
 
 _MAX_UNREPORTED_BYTES = 1 << 20  # the sum of the absolute changes of a forward group's key groups
 

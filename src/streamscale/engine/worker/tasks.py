@@ -7,18 +7,18 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 from typing import Any
 
-from streamscale.engine.batch import Array
-from streamscale.engine.connectors.base import DeadLetter
+from streamscale.api.connectors import DeadLetter
+from streamscale.engine.event_time.in_band import WatermarkSteps
 from streamscale.engine.exchange.messages import Chunk, LargeChunk, OperatorInput, Records
-from streamscale.engine.in_band import WatermarkSteps
 from streamscale.engine.operators.asynchronous import CallBatch, CallTotals
-from streamscale.engine.operators.source_cut import CombinedCut
-from streamscale.engine.ordering import OrderedBatch
-from streamscale.engine.protocol import EpochDone, OriginReport, StartEpoch
+from streamscale.engine.sources.cut import CombinedCut
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.watermark import Watermark
+from streamscale.protocol.worker import EpochDone, OriginReport, StartEpoch
+from streamscale.records.batch import Array
+from streamscale.records.ordering import OrderedBatch
 
 
 @dataclass(slots=True)

@@ -7,7 +7,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 
 from streamscale.checkpoint.bundle import BundleKind, BundlePart, generate_bundle_path, write_bundle
 from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
-from streamscale.engine.protocol import EpochDone, Failed, WorkerEvent
+from streamscale.protocol.worker import EpochDone, Failed, WorkerEvent
 from streamscale.storage.base import ObjectStore, StoreUnavailableError
 
 # Up to this many bytes of a checkpoint go to the agent, which stores those of all its workers in one object.

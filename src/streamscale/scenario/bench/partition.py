@@ -1,4 +1,4 @@
-"""Injects a network partition into a process of a local cluster, without root. See journal/partition-injection.md.
+"""Injects a network partition into a process of a local cluster, without root. See journal/bugs/partition-injection.md.
 
 A cluster started with PARTITION_ENVIRONMENT loads this module in every process. While a role is partitioned, the frames
 of its processes are held, as TCP would hold them, and their requests to the stores time out.

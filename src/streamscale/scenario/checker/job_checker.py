@@ -7,7 +7,7 @@ import numpy as np
 
 from streamscale.checkpoint.manifest import Checkpoint
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputRef
-from streamscale.engine.batch import Batch
+from streamscale.records.batch import Batch
 from streamscale.scenario.checker.comparison import compare_records
 from streamscale.scenario.checker.sequential import (
     EPOCH_SHIFT,

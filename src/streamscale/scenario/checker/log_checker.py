@@ -11,8 +11,8 @@ from streamscale.checkpoint.manifest import Checkpoint
 from streamscale.checkpoint.reader import CommitReader, read_output
 from streamscale.checkpoint.references import OutputRef
 from streamscale.checkpoint.versioning import StoredFormatError
-from streamscale.engine.batch import Batch
-from streamscale.engine.encoding import decode_batch
+from streamscale.records.batch import Batch
+from streamscale.records.encoding import decode_batch
 from streamscale.scenario.checker.job_checker import JobChecker
 from streamscale.scenario.measurements import OutputViolations
 from streamscale.scenario.model import Scenario

@@ -11,9 +11,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.engine.branch_ranks import compute_branch_ranks
 from streamscale.graph.key_groups import Hashes, mix_integers
 from streamscale.graph.watermark import FIRING_HASH_BITS, Watermark, Watermarks, compute_firing_order
+from streamscale.records.branch_ranks import compute_branch_ranks
 from streamscale.scenario.keys import Integers
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.synthetic.records import OperatorLogic, compute_digest_terms, generate_events

@@ -9,7 +9,7 @@ import math
 import time
 from pathlib import Path
 
-from streamscale.engine.context import get_context
+from streamscale.api.context import get_context
 from streamscale.scenario.events import Event
 from streamscale.scenario.synthetic.definition import RunParameters
 from streamscale.scenario.traffic import RATE_INTERVAL_S

@@ -4,7 +4,7 @@ import math
 import time
 import zlib
 
-from streamscale.engine.context import get_context
+from streamscale.api.context import get_context
 from streamscale.scenario.events import select_events
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.synthetic.clock import RunClock

@@ -5,7 +5,7 @@ import dataclasses
 import msgspec
 import numpy as np
 
-from streamscale.engine.protocol import JobProgram
+from streamscale.protocol.worker import JobProgram
 from streamscale.scenario.curve import Curve
 from streamscale.scenario.events import Event
 from streamscale.scenario.format import JobTable, SourceTable

@@ -1,7 +1,7 @@
 """Builds the engine job for one copy of a scenario's job."""
 
-from streamscale.engine.api import Bounds, Job, Stream
-from streamscale.engine.context import get_context
+from streamscale.api.context import get_context
+from streamscale.api.job import Bounds, Job, Stream
 from streamscale.scenario.format import OperatorTable, VertexTable
 from streamscale.scenario.synthetic.clock import RunClock
 from streamscale.scenario.synthetic.definition import DEFINITION_PARAMETER, decode_definition

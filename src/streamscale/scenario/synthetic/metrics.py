@@ -9,8 +9,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from streamscale.api.context import get_context
 from streamscale.autoscaler.metrics import OperatorMetrics
-from streamscale.engine.context import get_context
 from streamscale.engine.worker.meter import Meter
 from streamscale.scenario.format import METRICS_ACTIONS
 from streamscale.scenario.model import ScenarioJob

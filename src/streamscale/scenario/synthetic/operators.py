@@ -5,9 +5,9 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import DTypeLike
 
-from streamscale.engine.batch import Array, Batch
-from streamscale.engine.public import BatchState
+from streamscale.api.public import BatchState
 from streamscale.graph.key_groups import Hashes
+from streamscale.records.batch import Array, Batch
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.synthetic.clock import RunClock
 from streamscale.scenario.synthetic.costs import OperatorCost

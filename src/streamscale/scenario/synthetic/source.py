@@ -4,9 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from streamscale.engine.batch import Array, Batch
-from streamscale.engine.connectors.base import OffsetRange, Source, SourceBatch
+from streamscale.api.connectors import OffsetRange, Source, SourceBatch
 from streamscale.graph.key_groups import Hashes
+from streamscale.records.batch import Array, Batch
 from streamscale.scenario.synthetic.clock import RunClock
 from streamscale.scenario.synthetic.records import generate_events
 from streamscale.scenario.traffic import AppendLog, SourceTraffic

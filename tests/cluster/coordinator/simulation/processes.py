@@ -8,7 +8,7 @@ from streamscale.checkpoint.log import FencedError
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.coordinator.core import CoordinatorCore
-from streamscale.cluster.coordinator.requests import clear_request
+from streamscale.cluster.coordinator.rescaling.requests import clear_request
 from streamscale.cluster.node_protocol import (
     ALL_SLOTS,
     HEARTBEAT_INTERVAL_S,
@@ -20,8 +20,8 @@ from streamscale.cluster.node_protocol import (
     SetWorkers,
     WorkersSet,
 )
-from streamscale.engine.protocol import EpochDone, Failed, StartEpoch
 from streamscale.graph.assignment import Slot
+from streamscale.protocol.worker import EpochDone, Failed, StartEpoch
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import StoreUnavailableError
 from tests.cluster.coordinator.simulation.runtime import Channel, Process

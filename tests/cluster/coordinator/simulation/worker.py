@@ -1,4 +1,4 @@
-"""A model worker that follows engine/protocol.py and trusts its coordinator, so wrong commands give wrong output.
+"""A model worker that follows protocol/worker.py and trusts its coordinator, so wrong commands give wrong output.
 
 The job is events -> count -> publish. An event is (partition, offset). A key group's state is the list of its
 (epoch, event) pairs, and each output record is (key group, event, length of that list).
@@ -12,9 +12,9 @@ import numpy as np
 
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
-from streamscale.engine import protocol
-from streamscale.engine.deploy_bases import DeployBases
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
+from streamscale.protocol import worker as protocol
+from streamscale.protocol.deploy_bases import DeployBases
 
 KEY_GROUP_COUNT = 6
 GRAPH = JobGraph(

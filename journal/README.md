@@ -1,0 +1,118 @@
+# Journal
+
+Each entry has a problem, the options that were tried with their numbers, and the choice. Entries describe the code of their time.
+[`bugs/`](bugs/) has the notes on single bugs.
+
+## Design decisions
+
+- [Forecasting the arrival rate without following noise](arrival-forecast.md)
+- [Functions that wait for a service](async-functions.md)
+- [One scale-up per backlog](backlog-drain.md)
+- [The baseline](baseline.md)
+- [Watermarks per operator, and firing within an epoch's budget](bounded-firing.md)
+- [Pacing after a fault on the 40-operator graph](catch-up-window.md)
+- [A policy that chooses its own headroom](chosen-headroom.md)
+- [The utilization follows from the cost of a lost node](chosen-utilization.md)
+- [Warm-ups counted as costs and as external limits](cold-caches.md)
+- [The control plane with thousands of jobs](control-plane-scale.md)
+- [Keeping one controller responsive with thousands of jobs](controller-scale.md)
+- [What the controller stores, and what it believes](controller-state.md)
+- [Telling demand from incidents](demand-and-incidents.md)
+- [What a deployment does to stored data](deployments.md)
+- [Independent design review](design-review.md)
+- [Dead state on a nearly full disk](disk-quota.md)
+- [An index of due windows and timers](due-index.md)
+- [Epoch admission as the only backpressure](epoch-admission.md)
+- [An epoch is bounded in time and bytes](epoch-bounds.md)
+- [The fixed cost of an epoch, and the highest utilization](epoch-cost.md)
+- [A replay equals the live run](event-time.md)
+- [The exchange between workers](exchange.md)
+- [External limits, skew and window bursts](external-limits.md)
+- [Checking our use of external systems](external-systems.md)
+- [Detecting lost nodes and coordinators](failure-detection.md)
+- [The Flink backend: a clock for metrics, forward edges and requests in flight](flink-backend.md)
+- [The Flink operator's autoscaler, and deployments that share a name](flink-operator.md)
+- [Predicting a Flink fleet's saving](flink-report.md)
+- [Workers are forked from a preloaded process](fork-server.md)
+- [Garbage collection in proportion to new garbage](garbage-collection.md)
+- [A hot key's subtask shared its worker, and the lag grew without end](hot-subtasks.md)
+- [In-band results passed one stage at a time](in-band-pipelining.md)
+- [Window and timer results had another order in a replay: the third design](in-band-watermarks.md)
+- [One transition table for a job](job-states.md)
+- [JSON records are parsed a block at a time](json-parsing.md)
+- [Changed keys inherited state](key-comparison.md)
+- [Balancing key groups](key-group-balancing.md)
+- [Kubernetes](kubernetes.md)
+- [Rescaling 210 GB on small machines](large-state.md)
+- [What makes a rescale and a recovery short](live-rescale.md)
+- [The live saving](live-saving.md)
+- [Spare slots stayed unused after a lost node](lost-workers.md)
+- [The manifest log](manifest-log.md)
+- [Losing a machine with 3 million small keys](many-keys.md)
+- [Mechanisms and tuning values of release 0.3](mechanisms.md)
+- [The metadata store clients](metadata-store.md)
+- [One bundle per node and checkpoint tick](node-bundles.md)
+- [Node speeds and levelling](node-speed.md)
+- [A restore that does not block](non-blocking-restore.md)
+- [The object store](object-store.md)
+- [Packing subtasks onto nodes](packing.md)
+- [One objective for all moves](placement-objective.md)
+- [The PostgreSQL sink is one message](postgres-sink.md)
+- [The price of held capacity](priced-holds.md)
+- [The phases, faults and limits of the promise check](promise-check-method.md)
+- [Which records a custom sink's call has](record-identity.md)
+- [A total order of records](record-order.md)
+- [When a live rescale switches](rescale-switch.md)
+- [Store requests of a restore](restore-requests.md)
+- [From 64 constants to 45](scheduler-constants.md)
+- [Secrets in errors](secrets.md)
+- [The segment chain of a large store](segment-chain.md)
+- [Packed segments, background compaction and the store's CPU](segment-format.md)
+- [The simulator's model](simulator-model.md)
+- [Sinks that are ahead, and rejected records](sink-cursors.md)
+- [A restored database silently lacked or repeated rows](sink-receipts.md)
+- [Rescales on a store with latency, and small moves](small-moves.md)
+- [Deleted and replaced input](source-identity.md)
+- [The state store](state-store.md)
+- [Values that read back as written, and state schemas](state-values.md)
+- [Compaction and prefetch on a store with limited bandwidth](store-bandwidth.md)
+- [A store that fails, throttles, or is unreachable from one node](store-faults.md)
+- [A job stayed on a slow node that only one of its workers showed](stragglers.md)
+- [The synthetic job and its checker](synthetic-job.md)
+- [A log keyed by term](term-keyed-log.md)
+- [Ordering window and timer results among other records](time-merge.md)
+- [The CPU time of a tiny job](tiny-jobs.md)
+- [One model of a transfer](transfer-model.md)
+- [The CPU time of a transfer](transfer-pacing.md)
+- [Frames and authentication](transport.md)
+- [Tuning values of release 0.2](tuning-values.md)
+- [The first rescale of uncached state](uncached-state.md)
+- [A band around the target, and the cost of a rescale](utilization-band.md)
+- [Uploading only what a per-record function changes](value-patches.md)
+- [Catch-up and coordinator cost of a wide job](wide-catch-up.md)
+- [Why a job on 60 machines did not drain](wide-migrations.md)
+- [The outage of a wide job after a lost node](wide-outage.md)
+- [Pacing, messages and balance of a wide job](wide-pacing.md)
+- [Rescales and recovery of a wide job](wide-rescale.md)
+
+## Measurements and reviews
+
+- [Review of the tests that changed after 0.4.0](changed-tests.md)
+- [Measurements of single components](component-measurements.md)
+- [The engine's own CPU time](engine-cpu.md)
+- [Random faults under load](fault-campaign.md)
+- [Fault runs before the term-keyed log](fault-runs.md)
+- [Results of the first round](first-round-results.md)
+- [Review of the loosened tests K48 to K55](loosened-tests.md)
+- [Many machines](many-machines.md)
+- [A trial as a new user](new-user-trial.md)
+- [CPU per JSON record: a second attempt](per-record-cpu.md)
+- [Comparing with Flink's rules](policy-comparison.md)
+- [The independent promise check](promise-check.md)
+- [Tuning the policy on random scenarios](random-scenarios.md)
+- [Time over the target after a lost node](recovery-time.md)
+- [Rescale and recovery runs up to b37c352](rescale-runs.md)
+- [The results of release 0.2 (a741d73)](second-round-results.md)
+- [Days of up to 3,000 subtasks, and the runs on 60 machines](wide-day-runs.md)
+- [The first runs at 3,000 subtasks](wide-job-first-runs.md)
+- [Node speeds and packing on 60 real machines](wide-runs.md)

@@ -1,0 +1,1 @@
+"""The job API, the job context, and the interfaces of connectors."""

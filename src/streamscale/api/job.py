@@ -1,0 +1,368 @@
+"""The job API: a Job has sources, and each method of a Stream adds an operator."""
+
+import math
+import operator as standard_operator
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, replace
+from numbers import Integral
+from typing import Any, NamedTuple, TypedDict, Unpack, get_args
+
+from numpy.typing import DTypeLike
+
+from streamscale.api.connectors import Sink, Source
+from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
+from streamscale.engine.operators.asynchronous import (
+    DEFAULT_CONCURRENCY,
+    DEFAULT_TIMEOUT_S,
+    AsyncMapOperator,
+    is_async_function,
+)
+from streamscale.engine.operators.base import Operator, StatefulOperator
+from streamscale.engine.operators.batch_state import BatchState, build_schema
+from streamscale.engine.operators.key_calls import RecordFunction, State, TimerFunction
+from streamscale.engine.operators.keyed import BatchKeyedOperator, RecordKeyedOperator, TimerOperator
+from streamscale.engine.operators.sink import SinkOperator
+from streamscale.engine.operators.stateless import BatchMapOperator, RecordMapOperator, ResultKind
+from streamscale.engine.operators.step import ErrorPolicy
+from streamscale.engine.operators.time_sort import TimeSortOperator, WaitingRecords, hold_record, release_records
+from streamscale.engine.operators.value_codec import ValueCodec
+from streamscale.engine.operators.window import (
+    AddBatchFunction,
+    BatchWindowOperator,
+    RecordWindowOperator,
+    ResultBatchFunction,
+    Window,
+    WindowOperator,
+)
+from streamscale.engine.state.omitted_defaults import encode_defaults
+from streamscale.engine.state.schema import encode_schema
+from streamscale.errors import InvalidInputError
+from streamscale.graph.spec import Edge, JobGraph, OperatorKind, OperatorSpec, Partitioning, validate_name
+from streamscale.records.batch import Array, Batch, Key
+
+KeyFunction = Callable[[Batch], Iterable[Key] | Array]
+
+
+class Bounds(TypedDict, total=False):
+    """The parallelism options that every operator accepts."""
+
+    min_parallelism: int
+    max_parallelism: int | None
+    initial_parallelism: int | None
+
+
+class OperatorOptions(Bounds, total=False):
+    # Called once in each worker that runs the operator, before its first record there. It may be `async def`.
+    setup: Callable[[], object]
+
+
+class StatelessOptions(OperatorOptions, total=False):
+    on_error: ErrorPolicy
+    # For an `async def` function: the most calls in progress per subtask, and the time limit of each.
+    concurrency: int
+    timeout_s: float
+
+
+class RecordKeyFunction(NamedTuple):
+    get_key: Callable[[Any], Key]
+
+
+@dataclass(frozen=True)
+class Input:
+    upstream: str
+    partitioning: Partitioning | None = None  # None: hash for stateful operators, otherwise forward
+    get_keys: KeyFunction | RecordKeyFunction | None = None
+
+
+@dataclass(frozen=True)
+class Vertex:
+    spec: OperatorSpec
+    implementation: Source | Operator | AsyncMapOperator
+    inputs: tuple[Input, ...]
+    setup: Callable[[], object] | None = None
+    record_builders: tuple[object, ...] = ()  # the job's functions that produce the operator's output
+    result_kind: ResultKind = "map"
+
+
+class Job:
+    """A job graph with its code. key_groups is fixed for the life of the job and limits its parallelism."""
+
+    def __init__(self, name: str, key_groups: int = 256) -> None:
+        validate_name("job name", name)
+        _validate_integers(name, {"key_groups": key_groups})
+        self.name = name
+        self.key_group_count = key_groups
+        self.vertices: list[Vertex] = []
+
+    def source(self, name: str, connector: Source, **bounds: Unpack[Bounds]) -> "Stream":
+        if not isinstance(connector, Source):
+            raise InvalidInputError(f"connector of source {name!r} is {connector!r}; expected a Source")
+        for vertex in self.vertices:
+            if vertex.implementation is connector:
+                raise InvalidInputError(
+                    f"sources {vertex.spec.name!r} and {name!r} have the same connector object, which tracks the input "
+                    "of one source; create a connector for each, or use one source's stream twice"
+                )
+        _validate_integers(name, bounds)
+        spec = OperatorSpec(name, "source", **bounds)
+        self.vertices.append(Vertex(spec, connector, (), record_builders=(getattr(connector, "decode_record", None),)))
+        return Stream(self, (Input(name),))
+
+    def build_topology(self) -> JobGraph:
+        """Return the graph without the descriptions of its keys, which only a deployment needs."""
+        return JobGraph(tuple(vertex.spec for vertex in self.vertices), self.key_group_count)
+
+
+@dataclass(frozen=True)
+class Stream:
+    """The output of one or more operators. Use a stream several times to fan out."""
+
+    job: Job
+    inputs: tuple[Input, ...]
+
+    def union(self, *others: "Stream") -> "Stream":
+        """Merge streams into the inputs of the next operator."""
+        return Stream(self.job, tuple(input_ for stream in (self, *others) for input_ in stream.inputs))
+
+    def key_by(self, key: str | Callable[[Any], Key] | None = None) -> "Stream":
+        """Partition by a field, by a function of the record or, without an argument, by the current key."""
+        if key is None:
+            return self._replace_inputs(partitioning="hash")
+        get_key = standard_operator.itemgetter(key) if isinstance(key, str) else key
+        _refuse_async_functions("key_by", get_key)
+        return self._replace_inputs(partitioning="hash", get_keys=RecordKeyFunction(get_key))
+
+    def key_batches_by(self, get_keys: KeyFunction) -> "Stream":
+        """Partition by the keys that get_keys returns for a batch."""
+        return self._replace_inputs(partitioning="hash", get_keys=get_keys)
+
+    def rebalance(self) -> "Stream":
+        """Spread records evenly, so that the next operator is sized on its own."""
+        return self._replace_inputs(partitioning="rebalance")
+
+    def forward(self) -> "Stream":
+        """Run the next operator in the same subtasks as this one."""
+        return self._replace_inputs(partitioning="forward")
+
+    def map(self, name: str, function: Callable[[Any], Any], **options: Unpack[StatelessOptions]) -> "Stream":
+        return self._add_stateless_operator(name, function, "map", **options)
+
+    def filter(self, name: str, predicate: Callable[[Any], object], **options: Unpack[StatelessOptions]) -> "Stream":
+        return self._add_stateless_operator(name, predicate, "filter", **options)
+
+    def flat_map(self, name: str, function: Callable[[Any], Any], **options: Unpack[StatelessOptions]) -> "Stream":
+        return self._add_stateless_operator(name, function, "flat_map", **options)
+
+    def map_batches(
+        self, name: str, function: Callable[[Batch], Batch], **options: Unpack[OperatorOptions]
+    ) -> "Stream":
+        _refuse_async_functions(name, function)
+        return self._add_operator(name, "map", BatchMapOperator(function), options, function)
+
+    def process(
+        self,
+        name: str,
+        function: RecordFunction[State],
+        *,
+        state: type[State],
+        on_timer: TimerFunction[State] | None = None,
+        on_error: ErrorPolicy = "fail",
+        **options: Unpack[OperatorOptions],
+    ) -> "Stream":
+        """Call function(record, context) for each key's records in source order; emit what it yields."""
+        _validate_error_policy(name, on_error)
+        _refuse_async_functions(name, function, on_timer)
+        codec = ValueCodec(state, name)
+        implementation = (
+            TimerOperator(function, on_timer, codec, on_error)
+            if on_timer
+            else RecordKeyedOperator(function, codec, on_error)
+        )
+        return self._add_operator(
+            name,
+            "keyed",
+            implementation,
+            options,
+            function,
+            on_timer,
+            state_schema=encode_schema(state),
+            state_defaults=encode_defaults(state),
+        )
+
+    def sort_by_time(
+        self, name: str, *, on_error: ErrorPolicy = "fail", **options: Unpack[OperatorOptions]
+    ) -> "Stream":
+        """Emit each key's records in event-time order, when the watermark reaches them."""
+        _validate_error_policy(name, on_error)
+        operator = TimeSortOperator(hold_record, release_records, ValueCodec(WaitingRecords, name), on_error)
+        schema = encode_schema(WaitingRecords)
+        return self._add_operator(name, "keyed", operator, options, hold_record, release_records, state_schema=schema)
+
+    def process_batches(
+        self,
+        name: str,
+        function: Callable[[Batch, BatchState], Batch | None],
+        *,
+        state: Mapping[str, DTypeLike],
+        initial_keys: Callable[[], Iterable[Array]] = tuple,
+        initialize: Callable[[BatchState], None] = lambda state: None,
+        **options: Unpack[OperatorOptions],
+    ) -> "Stream":
+        """Call function(batch, state) for each epoch's records, in source order.
+
+        Before a new job's first record, initialize receives the state of each array from initial_keys().
+        """
+        _refuse_async_functions(name, function, initial_keys, initialize)
+        implementation = BatchKeyedOperator(function, build_schema(state), initial_keys, initialize)
+        return self._add_operator(name, "keyed", implementation, options, function)
+
+    def window(
+        self,
+        name: str,
+        *,
+        size_s: float,
+        state: type[State],
+        add: Callable[[State, Any], State],
+        result: Callable[[Window, State], Any],
+        on_error: ErrorPolicy = "fail",
+        **options: Unpack[OperatorOptions],
+    ) -> "Stream":
+        """Fold each key's records per tumbling window, starting from state(); emit result when it closes."""
+        size_ms = _convert_window_size(name, size_s)
+        _validate_error_policy(name, on_error)
+        _refuse_async_functions(name, add, result)
+        implementation = RecordWindowOperator(size_ms, state, add, result, ValueCodec(state, name), on_error)
+        return self._add_operator(
+            name,
+            "window",
+            implementation,
+            options,
+            result,
+            add,
+            state_schema=encode_schema(state),
+            state_defaults=encode_defaults(state),
+        )
+
+    def window_batches(
+        self,
+        name: str,
+        *,
+        size_s: float,
+        state: Mapping[str, DTypeLike],
+        add: AddBatchFunction,
+        result: ResultBatchFunction,
+        **options: Unpack[OperatorOptions],
+    ) -> "Stream":
+        """The batch form of window. Each entry of the state is one (key, window)."""
+        size_ms = _convert_window_size(name, size_s)
+        _refuse_async_functions(name, add, result)
+        implementation = BatchWindowOperator(size_ms, build_schema(state), add, result)
+        return self._add_operator(name, "window", implementation, options, result, add)
+
+    def sink(
+        self,
+        name: str,
+        connector: Sink | None = None,
+        *,
+        transform: Callable[[Batch], Batch] | None = None,
+        **options: Unpack[OperatorOptions],
+    ) -> None:
+        """Commit the records, after transform, as output; connector also publishes them externally."""
+        if name == DEAD_LETTER_OUTPUT:
+            raise InvalidInputError(f"sink name {name!r} is reserved")
+        if not isinstance(connector, Sink | None):
+            raise InvalidInputError(f"connector of sink {name!r} is {connector!r}; expected a Sink")
+        _refuse_async_functions(name, transform)
+        self._add_operator(name, "sink", SinkOperator(connector, transform), options)
+
+    def _replace_inputs(self, **changes: Any) -> "Stream":
+        return Stream(self.job, tuple(replace(input_, **changes) for input_ in self.inputs))
+
+    def _add_stateless_operator(
+        self,
+        name: str,
+        function: Callable[[Any], Any],
+        result_kind: ResultKind,
+        on_error: ErrorPolicy = "fail",
+        concurrency: int = DEFAULT_CONCURRENCY,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        **options: Unpack[OperatorOptions],
+    ) -> "Stream":
+        _validate_error_policy(name, on_error)
+        if not is_async_function(function):
+            if (concurrency, timeout_s) != (DEFAULT_CONCURRENCY, DEFAULT_TIMEOUT_S):
+                raise InvalidInputError(f"concurrency and timeout_s of {name!r} need an `async def` function")
+            return self._add_operator(
+                name,
+                "map",
+                RecordMapOperator(function, result_kind, on_error),
+                options,
+                function,
+                result_kind=result_kind,
+            )
+        if not isinstance(concurrency, int) or concurrency < 1:
+            raise InvalidInputError(f"concurrency of {name!r} is {concurrency!r}; expected an integer of at least 1")
+        if not isinstance(timeout_s, int | float) or not timeout_s > 0:
+            raise InvalidInputError(f"timeout_s of {name!r} is {timeout_s!r}; expected a positive number")
+        implementation = AsyncMapOperator(function, result_kind, on_error, concurrency, timeout_s)
+        return self._add_operator(name, "map", implementation, options, function, result_kind=result_kind)
+
+    def _add_operator(
+        self,
+        name: str,
+        kind: OperatorKind,
+        implementation: Operator | AsyncMapOperator,
+        options: OperatorOptions,
+        *record_builders: object,
+        result_kind: ResultKind = "map",
+        **spec_fields: Any,
+    ) -> "Stream":
+        if not isinstance(name, str):
+            raise InvalidInputError(f"an operator's first argument has type {type(name).__name__}; expected its name")
+        bounds: dict[str, Any] = {option: value for option, value in options.items() if option != "setup"}
+        if unknown := bounds.keys() - Bounds.__annotations__:
+            raise InvalidInputError(f"operator {name!r} does not accept the option {min(unknown)}")
+        if (setup := options.get("setup")) is not None and not callable(setup):
+            raise InvalidInputError(f"setup of {name!r} has type {type(setup).__name__}; expected a function")
+        _validate_integers(name, bounds)
+        default_partitioning: Partitioning = "forward"
+        signature = [f"window of {implementation.size_ms} ms"] if isinstance(implementation, WindowOperator) else []
+        if isinstance(implementation, StatefulOperator):
+            default_partitioning = "hash"
+            signature += [f"{column}: {dtype}" for column, dtype in implementation.schema.items()]
+        edges = tuple(Edge(input_.upstream, input_.partitioning or default_partitioning) for input_ in self.inputs)
+        publishes = isinstance(implementation, SinkOperator) and implementation.connector is not None
+        spec = OperatorSpec(
+            name,
+            kind,
+            edges,
+            state_signature=", ".join(signature),
+            publishes=publishes,
+            holds_records=any(each is hold_record for each in record_builders),
+            **bounds,
+            **spec_fields,
+        )
+        self.job.vertices.append(Vertex(spec, implementation, self.inputs, setup, record_builders, result_kind))
+        return Stream(self.job, (Input(name),))
+
+
+def _validate_integers(name: str, options: Mapping[str, object]) -> None:
+    for option, value in options.items():
+        if not isinstance(value, Integral | None):
+            raise InvalidInputError(f"{option} of {name!r} is {value!r}; expected an integer")
+
+
+def _validate_error_policy(name: str, on_error: ErrorPolicy) -> None:
+    if on_error not in get_args(ErrorPolicy):
+        raise InvalidInputError(f"on_error of {name!r} is {on_error!r}; expected 'fail' or 'dead_letter'")
+
+
+def _refuse_async_functions(name: str, *functions: object) -> None:
+    if any(map(is_async_function, filter(callable, functions))):
+        raise InvalidInputError(f"a function of {name!r} is `async def`; only map, filter and flat_map accept one")
+
+
+def _convert_window_size(name: str, size_s: float) -> int:
+    if not 0.001 <= size_s < math.inf:
+        raise InvalidInputError(f"size_s of window {name!r} is {size_s}; expected a finite value of at least 0.001")
+    return round(size_s * 1000)

@@ -1,0 +1,37 @@
+"""The names that job files import from streamscale."""
+
+from streamscale.api.connectors import (
+    DeadLetter,
+    OffsetRange,
+    OutputPart,
+    RejectedRecordsError,
+    Sink,
+    SinkBehindError,
+    Source,
+    SourceBatch,
+)
+from streamscale.api.context import JobContext, get_context
+from streamscale.api.job import Job, Stream
+from streamscale.engine.operators.batch_state import BatchState
+from streamscale.engine.operators.key_calls import KeyContext
+from streamscale.engine.operators.window import Window
+from streamscale.records.batch import Batch
+
+__all__ = [
+    "Batch",
+    "BatchState",
+    "DeadLetter",
+    "Job",
+    "JobContext",
+    "KeyContext",
+    "OffsetRange",
+    "OutputPart",
+    "RejectedRecordsError",
+    "Sink",
+    "SinkBehindError",
+    "Source",
+    "SourceBatch",
+    "Stream",
+    "Window",
+    "get_context",
+]

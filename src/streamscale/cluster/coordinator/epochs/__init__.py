@@ -1,0 +1,1 @@
+"""Admits epochs, collects their acknowledgements and orders publication. No I/O."""

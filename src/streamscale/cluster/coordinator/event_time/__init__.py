@@ -1,0 +1,1 @@
+"""Watermarks and the firing of windows and timers. No I/O."""

@@ -1,0 +1,1 @@
+"""Detects failures, and deploys the next attempt. No I/O."""

@@ -1,0 +1,1 @@
+"""Plans, prefetches and records rescales. No I/O."""

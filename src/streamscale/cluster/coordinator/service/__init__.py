@@ -1,0 +1,1 @@
+"""The coordinator process and all of its I/O."""

@@ -1,0 +1,8 @@
+"""The sources and sinks that job files import. A connector imports its optional library when it is constructed."""
+
+from streamscale.connectors.files.file_sinks import JsonLinesSink, ParquetSink
+from streamscale.connectors.files.json_lines import JsonLinesSource
+from streamscale.connectors.kafka.source import KafkaSource
+from streamscale.connectors.postgres.sink import PostgresSink
+
+__all__ = ["JsonLinesSink", "JsonLinesSource", "KafkaSource", "ParquetSink", "PostgresSink"]

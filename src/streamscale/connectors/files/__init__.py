@@ -1,0 +1,1 @@
+"""The JSON Lines source, and the JSON Lines and Parquet sinks."""

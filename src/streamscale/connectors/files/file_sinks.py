@@ -1,0 +1,207 @@
+"""Sinks that write each committed output part as one file in a directory."""
+
+import os
+import re
+import secrets
+from abc import abstractmethod
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from streamscale.api.connectors import OutputPart, Sink
+from streamscale.api.destination_calls import SinkCall
+from streamscale.buffers import Buffer
+from streamscale.connectors.active_parts import (
+    build_call_part,
+    get_part_identity,
+    restore_call_state,
+    write_call,
+)
+from streamscale.connectors.extras import require_extra
+from streamscale.connectors.files.file_cursors import FileCursors
+from streamscale.connectors.files.kept_files import SORT_EPOCH_SUFFIX, KeptFiles, PublishedFile, list_kept_term_ids
+from streamscale.connectors.rejections import InvalidValuesError, find_rejections
+from streamscale.records.encoding import encode_json_lines
+from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
+
+_ENCODING_ERRORS = (TypeError, ValueError, RecursionError)
+
+
+class FileSink(Sink):
+    """A file is named after its part and appears atomically, so a repeated part changes nothing."""
+
+    def __init__(self, directory: str | Path, suffix: str) -> None:
+        self._directory = Path(directory).expanduser().absolute()
+        self._suffix = suffix
+        self._cursors: dict[tuple[str, tuple[str, ...]], FileCursors] = {}  # by owner and current term ID
+        self._kept_files: dict[tuple[str, ...], KeptFiles] = {}  # by prefix, current term ID and kept term IDs
+
+    def publish(self, part: OutputPart) -> None:
+        part = restore_call_state(part)
+        if not part.call_history:
+            self._publish_indexed_call(part)
+            return
+        part.call_history.get_calls(repr((self._directory, self._suffix, get_part_identity(part)))).publish_call(
+            # File names have no key group, so all calls count as having the same one.
+            SinkCall(part.batch, np.zeros(max(1, len(part.batch)), int), part.part_index),
+            partial(write_call, self._publish_indexed_call, part),
+            lambda call: self._get_path(build_call_part(part, call)).exists(),
+        )
+
+    def _get_path(self, part: OutputPart) -> Path:
+        path = self._directory / f"{_format_stem(part)}{self._suffix}"
+        if not (term_ids := list_kept_term_ids(part.sink)) or path.exists():
+            return path
+        if (key := (_format_prefix(part), *part.known_term_ids[-1:], *term_ids)) not in self._kept_files:
+            self._kept_files[key] = KeptFiles(_format_prefix(part), self._list_files(part), term_ids)
+        return path.with_name(self._kept_files[key].select_name(path.name, part.term_id, part.epoch))
+
+    def _publish_indexed_call(self, part: OutputPart) -> None:
+        path = self._get_path(part)
+        if not self._directory.is_dir():
+            create_directory(self._directory)
+        if part.is_for_builtin_sink:
+            self._publish_with_cursor(part, path)
+        elif not path.exists():
+            self._write_file(part, path.stem, path)
+        sync_directory(self._directory)
+
+    def list_cursors(self, part: OutputPart) -> dict[str, int]:
+        cursors = dict(sorted(self._get_cursors(part).list_epochs()))
+        for _, term_id, epoch, _ in self._list_files(part):
+            cursors[term_id] = max(epoch, cursors.get(term_id, 0))
+        return cursors
+
+    def rewind_cursors(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
+        for name, term_id, epoch, _ in self._list_files(part):
+            if epoch > last_epochs.get(term_id, epoch):
+                with suppress(FileNotFoundError):  # Every worker of the sink does this.
+                    os.replace(self._directory / name, self._directory / f".{name}.abandoned")
+        # They are not lowered, because the directory's files may have been restored without them.
+        self._get_cursors(part).remove_terms(last_epochs)
+        sync_directory(self._directory)
+
+    def restore_withdrawn_output(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
+        files = self._list_files(part, is_abandoned=True)
+        if names := sorted(name for name, term_id, epoch, _ in files if epoch <= last_epochs.get(term_id, 0)):
+            for name in names:
+                with suppress(FileNotFoundError):
+                    os.replace(self._directory / f".{name}.abandoned", self._directory / name)
+            sync_directory(self._directory)
+
+    def _get_cursors(self, part: OutputPart) -> FileCursors:
+        owner = _format_prefix(part) + self._suffix
+        if (key := (owner, part.known_term_ids[-1:])) not in self._cursors:
+            self._cursors[key] = FileCursors(self._directory, owner, part.known_term_ids)
+        return self._cursors[key]
+
+    def _publish_with_cursor(self, part: OutputPart, path: Path) -> None:
+        """The cursor advances after the rename. Until then, a marker without the pending file shows the rename.
+
+        A consumer that deletes the pending file deletes the marker too, so the part is then written again.
+        """
+        cursors, stem = self._get_cursors(part), _format_stem(part)
+        pending_path, marker_path = path.with_name(f".{stem}.pending"), path.with_name(f".{stem}.marker.pending")
+
+        def is_published() -> bool:
+            return path.exists() or cursors.read_epoch(part.part_index, part.term_id) >= part.epoch
+
+        is_new = not marker_path.exists() and not is_published()
+        if is_new:
+            self._write_file(part, stem, pending_path)
+            sync_directory(self._directory)
+        # Another worker may have published the part while this one was paused.
+        if not is_published():
+            if is_new:
+                marker_path.touch()
+            try:
+                os.replace(pending_path, path)
+            except FileNotFoundError:
+                if (is_new or not marker_path.exists()) and not is_published():
+                    marker_path.unlink(missing_ok=True)
+                    raise
+        sync_directory(self._directory)
+        if cursors.read_epoch(part.part_index, part.term_id) < part.epoch:
+            cursors.write_epoch(part.part_index, part.term_id, part.epoch)
+        marker_path.unlink(missing_ok=True)
+        pending_path.unlink(missing_ok=True)
+
+    def _write_file(self, part: OutputPart, stem: str, path: Path) -> None:
+        # pandas skips hidden files, and a glob on the suffix does not match this name.
+        temporary_path = self._directory / f".{stem}.{secrets.token_hex(4)}.tmp"
+        try:
+            write_new_file(temporary_path, [self._encode_part(part)])
+            os.replace(temporary_path, path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+
+    def _list_files(self, part: OutputPart, is_abandoned: bool = False) -> Iterator[PublishedFile]:
+        """Yield each file of the job and sink of part, under its published name."""
+        prefix = rf"{re.escape(_format_prefix(part))}(?:(\d+){re.escape(SORT_EPOCH_SUFFIX)})?"
+        expression = rf"({prefix}(\d+)\+\d+\+?(\w*){re.escape(self._suffix)})"
+        pattern = re.compile(rf"\.{expression}\.abandoned" if is_abandoned else expression)
+        for name in os.listdir(self._directory) if self._directory.is_dir() else ():
+            if match := pattern.fullmatch(name):
+                yield PublishedFile(match[1], match[4], int(match[3]), int(match[2] or 0))
+
+    def _encode_part(self, part: OutputPart) -> Buffer:
+        records = part.batch.to_records()
+        try:
+            return self._encode_records(records)
+        except _ENCODING_ERRORS:
+            if reasons := find_rejections(part, lambda rows: self._encode_records(records[rows]), _ENCODING_ERRORS):
+                raise InvalidValuesError(reasons) from None
+            raise
+
+    @abstractmethod
+    def _encode_records(self, records: list[Any]) -> Buffer: ...
+
+
+class JsonLinesSink(FileSink):
+    def __init__(self, directory: str | Path) -> None:
+        super().__init__(directory, ".jsonl")
+
+    def _encode_records(self, records: list[Any]) -> Buffer:
+        return encode_json_lines(records)
+
+
+class ParquetSink(FileSink):
+    """columns maps field names to str, int, float, bool, bytes, datetime or a PyArrow type.
+
+    Types are not inferred, because readers require the same schema in every file.
+    """
+
+    def __init__(self, directory: str | Path, columns: Mapping[str, Any]) -> None:
+        require_extra("parquet", "pyarrow")
+        from streamscale.connectors.files.parquet_encoder import ParquetEncoder
+
+        super().__init__(directory, ".parquet")
+        self._encoder = ParquetEncoder(columns)
+        self._is_schema_verified = False
+
+    def _encode_part(self, part: OutputPart) -> Buffer:
+        if not self._is_schema_verified:
+            # Readers also see the files of a deleted job of the same name.
+            prefix = f"{part.job_name}+{part.sink}+"
+            names = [name for name in os.listdir(self._directory) if name.startswith(prefix)]
+            if names := [name for name in names if name.endswith(self._suffix)]:
+                latest_name = max(names, key=lambda name: (name.startswith(_format_prefix(part)), name))
+                self._encoder.verify_schema(self._directory / latest_name)
+            self._is_schema_verified = True
+        return super()._encode_part(part)
+
+    def _encode_records(self, records: list[Any]) -> Buffer:
+        return self._encoder.encode_records(records)
+
+
+def _format_prefix(part: OutputPart) -> str:
+    return f"{part.job_name}+{part.sink}+{part.cluster_id}+"
+
+
+def _format_stem(part: OutputPart) -> str:
+    indexes = f"{part.part_index:06d}" + (f"{part.call_index:06d}" if part.call_index else "")
+    return f"{_format_prefix(part)}{part.epoch:012d}+{indexes}+{part.term_id}".removesuffix("+")

@@ -1,0 +1,185 @@
+"""Follows the partitions, the ID and the end offsets of a Kafka topic, without waiting for an unavailable broker."""
+
+import math
+import time
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from typing import Any, NamedTuple
+
+from confluent_kafka import OFFSET_INVALID, IsolationLevel, TopicCollection, TopicPartition
+from confluent_kafka.admin import AdminClient, OffsetSpec  # type: ignore[attr-defined]
+
+from streamscale.connectors.kafka.transactions import TransactionTracker
+from streamscale.error_messages import get_error_message
+from streamscale.redaction import mark_private
+
+REFRESH_INTERVAL_S = 3.0
+UNAVAILABLE_TIMEOUT_S = 120.0
+REQUEST_TIMEOUT_S = 10.0
+_REPLY_TIMEOUT_S = 1.0
+_RETRY_DELAY_S = 0.1
+_MAX_TOPIC_ID_WAIT_FRACTION = 0.1  # of the time. The controller replies, and may be slower than every leader
+_MAX_METADATA_LAG_S = 30.0  # for this long, a broker may still report the ID of a deleted topic
+
+
+class TopicMetadata(NamedTuple):
+    partition_numbers: list[int]
+    topic_id: str  # changes when the topic is deleted and created again; empty if the brokers report none
+    leaderless_numbers: set[int]
+
+
+class TopicMonitor:
+    """It has its own client: a broker answers each connection in order, so a query would wait behind a fetch."""
+
+    def __init__(self, topic: str, config: Mapping[str, Any]) -> None:
+        self.end_offsets: dict[int, int] = {}  # the latest known
+        self.unavailable: dict[int, tuple[float, str]] = {}  # the monotonic time of the first failure, and the cause
+        self.transactions = defaultdict[int, TransactionTracker](TransactionTracker)
+        self._topic = topic
+        # Unlike a consumer, an admin client by default lets list_topics create a missing topic.
+        self._client: Any = AdminClient({"allow.auto.create.topics": False, **config})
+        self._isolation_level = IsolationLevel[config.get("isolation.level", "read_committed").upper()]
+        self._retries: dict[int, Future[Any]] = {}
+        self._executor = ThreadPoolExecutor(1, "kafka-metadata")
+        self._refresh: Future[TopicMetadata] | None = None
+        self._refresh_at_s = time.monotonic() + REFRESH_INTERVAL_S
+        self._high_watermarks_due_s = 0.0
+        self._topic_id_due_s = 0.0
+        self._replaced_at_s: dict[str, float] = {}  # monotonic times, by former topic ID
+        self._client.poll(0)  # Runs the callback for an OAuth token.
+        self._metadata = self._query_metadata()
+
+    def poll_metadata(self) -> TopicMetadata:
+        """Return the latest successful reply."""
+        self._client.poll(0)
+        if self._refresh is None and time.monotonic() >= self._refresh_at_s:
+            self._refresh = self._executor.submit(self._query_metadata)
+        if self._refresh is not None and self._refresh.done():
+            if self._refresh.exception() is None:
+                self._adopt_metadata(self._refresh.result())
+            self._refresh, self._refresh_at_s = None, time.monotonic() + REFRESH_INTERVAL_S
+        return self._metadata
+
+    def refresh_topic_id(self) -> str:
+        """Return the topic's ID as of now, if it has one. Raise if the brokers do not reply."""
+        if self._metadata.topic_id:
+            self._adopt_metadata(self._query_metadata())
+        return self._metadata.topic_id
+
+    def poll_end_offsets(self, numbers: Collection[int], max_age_s: float) -> None:
+        """Update end_offsets, unavailable and transactions. A new transaction is noticed within about max_age_s."""
+        available = [number for number in numbers if number not in self.unavailable]
+        sampled, time_s = (
+            [number for number in available if self.transactions[number].has_open_transaction],
+            time.time(),
+        )
+        if time.monotonic() >= self._high_watermarks_due_s:
+            self._high_watermarks_due_s = time.monotonic() + min(max_age_s, REFRESH_INTERVAL_S)
+            sampled = available
+        high_watermark_requests = self._request_offsets(sampled, "latest", IsolationLevel.READ_UNCOMMITTED)
+        # A request for offsets has only the topic's name, so a new topic of that name would answer it too.
+        is_id_due = self._metadata.topic_id and time.monotonic() >= self._topic_id_due_s
+        description = self._request_description() if is_id_due else None
+        requests = self._request_offsets(available, "latest", self._isolation_level)
+        wait([*requests.values(), *high_watermark_requests.values()], _REPLY_TIMEOUT_S)
+        for number, request in high_watermark_requests.items():
+            if request.done() and _get_offset_error(request) is None:
+                self.transactions[number].record_high_watermark(request.result().offset, time_s)
+        for number in numbers:
+            self._handle_end_offset(number, requests.get(number) or self._retries[number])
+        if description:
+            self._verify_topic_id(description)
+
+    def release_partitions(self, numbers: Collection[int]) -> None:
+        for number in numbers:
+            for values in (self.end_offsets, self.unavailable, self._retries, self.transactions):
+                values.pop(number, None)
+
+    def query_offset(self, number: int, position: str | int) -> int:
+        """Return the "earliest" or "latest" offset, or the first whose timestamp is at least position."""
+        deadline_s = time.monotonic() + REQUEST_TIMEOUT_S
+        while error := _get_offset_error(
+            request := self._request_offsets([number], position, self._isolation_level)[number]
+        ):
+            if time.monotonic() > deadline_s:
+                cause = get_error_message(error)
+                raise ConnectionError(f"cannot query the offsets of {self._topic}-{number}: {cause}") from error
+            time.sleep(_RETRY_DELAY_S)
+        offset: int = request.result().offset
+        return self.query_offset(number, "latest") if offset < 0 and isinstance(position, int) else offset
+
+    def _verify_topic_id(self, description: Future[Any]) -> None:
+        start_s = time.monotonic()
+        is_done = wait([description], _REPLY_TIMEOUT_S).done
+        self._topic_id_due_s = start_s + (time.monotonic() - start_s) / _MAX_TOPIC_ID_WAIT_FRACTION
+        if (
+            is_done
+            and description.exception() is None
+            and _get_topic_id(description) not in ("", self._metadata.topic_id)
+        ):
+            self.refresh_topic_id()
+
+    def _adopt_metadata(self, metadata: TopicMetadata) -> None:
+        previous_id, now_s = self._metadata.topic_id, time.monotonic()
+        if now_s - self._replaced_at_s.get(metadata.topic_id, -math.inf) > _MAX_METADATA_LAG_S:
+            self._metadata = metadata._replace(topic_id=metadata.topic_id or previous_id)
+            if previous_id not in ("", self._metadata.topic_id):
+                self._replaced_at_s[previous_id] = now_s
+
+    def _handle_end_offset(self, number: int, request: Future[Any]) -> None:
+        error = _get_offset_error(request) if request.done() else None
+        if request.done() and error is None:
+            self.end_offsets[number] = request.result().offset
+            self.transactions[number].record_stable_offset(self.end_offsets[number])
+            self.unavailable.pop(number, None)
+            self._retries.pop(number, None)
+            return
+        since_s, cause = self.unavailable.get(number, (time.monotonic(), "no reply"))
+        self.unavailable[number] = since_s, (cause := get_error_message(error) if error else cause)
+        if error or number not in self._retries:
+            # One request for each partition, because a request fails as a whole while any of its leaders is unknown.
+            self._retries |= self._request_offsets([number], "latest", self._isolation_level)
+        if time.monotonic() - since_s > UNAVAILABLE_TIMEOUT_S:
+            raise ConnectionError(f"{self._topic}-{number} has been unavailable for {UNAVAILABLE_TIMEOUT_S} s: {cause}")
+
+    def _request_offsets(
+        self, numbers: Collection[int], position: str | int, isolation_level: IsolationLevel
+    ) -> dict[int, Future[Any]]:
+        if not numbers:
+            return {}
+        factory: Any = OffsetSpec
+        spec = factory.for_timestamp(position) if isinstance(position, int) else getattr(factory, position)()
+        requests = self._client.list_offsets(
+            {TopicPartition(self._topic, number): spec for number in numbers},
+            isolation_level=isolation_level,
+            request_timeout=REQUEST_TIMEOUT_S,
+        )
+        return {partition.partition: request for partition, request in requests.items()}
+
+    def _query_metadata(self) -> TopicMetadata:
+        cluster = self._client.list_topics(self._topic, timeout=REQUEST_TIMEOUT_S)
+        if (topic := cluster.topics[self._topic]).error:
+            raise ConnectionError(f"cannot read Kafka topic {self._topic!r}: {mark_private(topic.error.str())}")
+        leaderless = {number for number, each in topic.partitions.items() if each.leader not in cluster.brokers}
+        # librdkafka sends describe_topics only to the controller, so without one the request times out.
+        if cluster.controller_id not in cluster.brokers:
+            return TopicMetadata(sorted(topic.partitions), "", leaderless)
+        return TopicMetadata(sorted(topic.partitions), _get_topic_id(self._request_description()), leaderless)
+
+    def _request_description(self) -> Future[Any]:
+        topics = TopicCollection([self._topic])
+        request: Future[Any] = self._client.describe_topics(topics, request_timeout=REQUEST_TIMEOUT_S)[self._topic]
+        return request
+
+
+def _get_offset_error(request: Future[Any]) -> BaseException | None:
+    """Wait for request. If a connected broker does not reply, librdkafka reports no error, but OFFSET_INVALID."""
+    if request.exception() is None and request.result().offset == OFFSET_INVALID:
+        return TimeoutError(f"no reply within {REQUEST_TIMEOUT_S} s")
+    return request.exception()
+
+
+def _get_topic_id(description: Future[Any]) -> str:
+    topic_id = description.result().topic_id
+    return str(topic_id) if topic_id.get_most_significant_bits() or topic_id.get_least_significant_bits() else ""

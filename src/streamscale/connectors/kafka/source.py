@@ -1,0 +1,308 @@
+"""A source that reads records from a Kafka topic."""
+
+import re
+import warnings
+from collections.abc import Callable, Collection, Mapping, Sequence
+from datetime import UTC, datetime
+from functools import cached_property, partial
+from typing import TYPE_CHECKING, Any, Literal, Unpack
+
+import msgspec
+
+from streamscale.api.connectors import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
+from streamscale.connectors.extras import require_extra
+from streamscale.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
+from streamscale.connectors.kafka.history import decode_history
+from streamscale.connectors.record_parsing import RecordBlock, reject_future_times
+from streamscale.errors import InvalidInputError
+from streamscale.records.batch import Key
+
+if TYPE_CHECKING:
+    from streamscale.connectors.kafka.fetcher import TopicFetcher
+    from streamscale.connectors.kafka.monitor import TopicMonitor
+
+# Each with its required value, and the reason.
+_REQUIRED_CONFIG = {
+    "enable.auto.commit": ("false", "offsets are stored in checkpoints"),
+    "enable.partition.eof": ("true", "the source needs it to pass transaction markers"),
+    "auto.offset.reset": ("error", "the options start and skip_deleted replace it"),
+}
+_START_BY_OFFSET_RESET: dict[str, Literal["earliest", "latest"]] = {
+    **dict.fromkeys(("earliest", "smallest", "beginning", "error"), "earliest"),
+    **dict.fromkeys(("latest", "largest", "end"), "latest"),
+}
+# A backslash that would be mistaken for the escape of a byte.
+_AMBIGUOUS_BACKSLASH = re.compile(rb"\\(?=x(?:[89a-f][0-9a-f]|5c))")
+
+
+class KafkaSource(JsonSource):
+    """config adds librdkafka properties. Without key, a record's key is its message key, or else its partition.
+
+    start is where a new job begins. decode turns a message's value into a record, instead of JSON. metadata_field
+    names a field to add with the message's key, timestamp and headers. use_message_time makes the timestamp the event
+    time. A partition is named TOPIC-NUMBER@ID, so a stored offset never applies to a new topic of the same name.
+    """
+
+    def __init__(
+        self,
+        servers: str,
+        topic: str,
+        *,
+        config: Mapping[str, Any] | None = None,
+        start: Literal["earliest", "latest"] | datetime | None = None,
+        decode: Callable[[bytes], Any] | None = None,
+        metadata_field: str | None = None,
+        use_message_time: bool = False,
+        **options: Unpack[JsonOptions],
+    ) -> None:
+        require_extra("kafka", "confluent_kafka")
+        super().__init__(**options)
+        if not isinstance(start, datetime) and start not in ("earliest", "latest", None):
+            raise InvalidInputError(f"start is {start!r}; expected 'earliest', 'latest' or a datetime")
+        if use_message_time and self.merges_by_event_time:
+            raise InvalidInputError("time and use_message_time are both set; expected one of them")
+        self.merges_by_event_time |= use_message_time
+        self._config = {"bootstrap.servers": servers, **(config or {})}
+        # It selects only where a new job starts. The client would also apply it to deleted offsets, and skip them.
+        offset_reset = str(self._config.pop("auto.offset.reset", "earliest")).lower()
+        if offset_reset not in _START_BY_OFFSET_RESET:
+            raise InvalidInputError(f"auto.offset.reset is {offset_reset!r}; expected 'earliest' or 'latest'")
+        for name, (value, reason) in _REQUIRED_CONFIG.items():
+            if str(self._config.get(name, value)).lower() != value:
+                warnings.warn(f"KafkaSource ignores {name}={self._config[name]!r}: {reason}", stacklevel=2)
+            self._config[name] = value
+        self._topic = topic
+        self._topic_id = ""  # as of the last poll
+        self._start = start or _START_BY_OFFSET_RESET[offset_reset]
+        self.decode_record = decode
+        self._metadata_field = metadata_field
+        self._uses_message_time = use_message_time
+        self._initial_partitions: set[str] = set()
+        self._owned: dict[int, str] = {}  # by number, without those of a deleted topic
+        # A search by time ends at the first open transaction, so older messages can follow the start offset. Until a
+        # partition has had a message of its start time, checkpoints store that time as its proof.
+        self._start_times_ms: dict[str, int] = {}
+        self._start_proofs: dict[str, bytes] = {}  # of the partitions started since the last take_proofs call
+        # The start offsets of "latest", until the end of their epoch. Nothing is read before they are committed.
+        self._uncommitted_starts: dict[int, int] = {}
+        # The start positions of partitions that had no leader. Each is at offset 0, and has its position as its proof.
+        self._deferred_starts: dict[str, str | int] = {}
+
+    @cached_property
+    def _monitor(self) -> "TopicMonitor":
+        from streamscale.connectors.kafka.monitor import TopicMonitor
+
+        # An admin client logs a warning for each consumer property.
+        config = {name: value for name, value in self._config.items() if name not in _REQUIRED_CONFIG}
+        return TopicMonitor(self._topic, config)
+
+    @cached_property
+    def _fetcher(self) -> "TopicFetcher":
+        from streamscale.connectors.kafka.fetcher import TopicFetcher
+
+        return TopicFetcher(self._topic, self._config, self._monitor, self.skips_deleted_input)
+
+    def list_partitions(self) -> list[str]:
+        numbers, topic_id, _ = self._monitor.poll_metadata()
+        return [f"{self._topic}-{number}@{topic_id}".removesuffix("@") for number in numbers]
+
+    def select_new_partitions(self, listed: Sequence[str], known: Collection[str]) -> list[str]:
+        """A name without a topic ID matches that partition under any ID."""
+        known_without_ids = set(map(_remove_topic_id, known))
+        return [
+            name
+            for name in listed
+            if name not in known and name not in known_without_ids and _remove_topic_id(name) not in known
+        ]
+
+    def describe_partition(self, partition: str) -> str:
+        return _remove_topic_id(partition)
+
+    def start_attempt(self) -> None:
+        self.release_partitions(list(self._owned.values()))
+        self._initial_partitions.clear()
+        self._uncommitted_starts.clear()
+
+    def register_partitions(self, partitions: Sequence[str]) -> Sequence[str]:
+        self._initial_partitions = self._initial_partitions or set(partitions)
+        return partitions
+
+    def acquire_partitions(self, positions: Mapping[str, Position]) -> None:
+        for partition, (offset, proof) in positions.items():
+            number = self._parse_partition(partition)
+            if offset is not None and self._check_topic_id(partition, self._monitor.poll_metadata().topic_id):
+                self._owned[number] = partition
+                self._monitor.release_partitions([number])
+                self._monitor.end_offsets[number] = offset  # until its leader replies
+                stored, topic_id = msgspec.msgpack.decode(proof) if proof else None, partition.partition("@")[2]
+                if isinstance(stored, dict):
+                    self._deferred_starts[partition] = stored["start"]
+                elif isinstance(stored, int):
+                    self._start_times_ms[partition] = stored
+                    self._fetcher.seek_partition(number, offset, (), topic_id, stored)
+                else:
+                    self._fetcher.seek_partition(number, offset, decode_history(stored) if stored else (), topic_id)
+
+    def release_partitions(self, partitions: Sequence[str]) -> None:
+        for partition in partitions:
+            self._start_times_ms.pop(partition, None)
+            self._start_proofs.pop(partition, None)
+            self._deferred_starts.pop(partition, None)
+        # A worker without partitions must not connect.
+        if numbers := [number for number, partition in self._owned.items() if partition in partitions]:
+            self._fetcher.release_partitions(numbers)
+            self._monitor.release_partitions(numbers)
+            self._owned = {number: name for number, name in self._owned.items() if number not in numbers}
+
+    def describe_omitted_input(self, earlier_time_s: float) -> str:
+        # A datetime can differ between submissions, as datetime.now() does.
+        return "" if self._start == "earliest" else f"the messages before its start, '{self._start}'"
+
+    def get_start_offset(self, partition: str) -> int:
+        """Every record of a partition that is added to the topic later is read, whatever start is."""
+        start = self._start if partition in self._initial_partitions else "earliest"
+        position = (
+            start if isinstance(start, str) else round(start.replace(tzinfo=start.tzinfo or UTC).timestamp() * 1000)
+        )
+        number = self._parse_partition(partition)
+        # "latest" cannot be deferred: timestamps do not show which messages were appended since.
+        if position != "latest" and number in self._monitor.poll_metadata().leaderless_numbers:
+            offset, proof = 0, msgspec.msgpack.encode({"start": position})
+        else:
+            offset = self._monitor.query_offset(number, position)
+            proof = b"" if isinstance(position, str) else msgspec.msgpack.encode(position)
+            if position == "latest":
+                self._uncommitted_starts[number] = offset
+        self.acquire_partitions({partition: Position(offset, proof)})
+        if proof:
+            self._start_proofs[partition] = proof
+        return offset
+
+    def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
+        if numbers := self._select_current_partitions(partitions):
+            self._monitor.poll_end_offsets(numbers.values(), self.idle_timeout_s / 2)
+            numbers = self._select_current_partitions(partitions)  # The poll can find a new topic ID.
+        for name in self._deferred_starts.keys() & numbers:
+            if numbers[name] not in self._monitor.unavailable:
+                self._resolve_deferred_start(name, numbers[name])
+        end_offsets = self._monitor.end_offsets | self._uncommitted_starts
+        return [end_offsets.get(numbers[name], 0) if name in numbers else DELETED_OFFSET for name in partitions]
+
+    def get_blocked_partitions(self) -> dict[str, str]:
+        reasons = {}
+        for number, partition in self._owned.items():
+            if number in self._monitor.unavailable:
+                reasons[partition] = f"its leader is unavailable: {self._monitor.unavailable[number][1]}"
+            elif self._monitor.transactions[number].has_open_transaction:
+                reasons[partition] = f"an open transaction blocks offset {self._monitor.end_offsets[number]}"
+        return reasons
+
+    def get_unavailable_partitions(self) -> set[str]:
+        return {partition for number, partition in self._owned.items() if number in self._monitor.unavailable}
+
+    def get_stable_time_s(self, partition: str) -> float | None:
+        return self._monitor.transactions[self._parse_partition(partition)].stable_time_s
+
+    def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
+        builder = SourceBatchBuilder()
+        bounds = {self._parse_partition(partition): (start, end) for partition, start, end in ranges}
+        for (partition, _, _), fetched in zip(ranges, self._fetcher.fetch_ranges(bounds), strict=True):
+            # A tombstone has no record.
+            if messages := [message for message in fetched.messages if message.value() is not None]:
+                self._parse_block(block := self._build_block(_remove_topic_id(partition), messages))
+                builder.add_block(block)
+            builder.finish_range(fetched.next_offset, fetched.gap_count)
+        return builder.build_batch()
+
+    def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
+        self._uncommitted_starts.clear()
+        proofs, self._start_proofs = self._start_proofs, {}
+        for name, offset in offsets.items():
+            if proof := self._fetcher.take_proof(self._parse_partition(name), offset):
+                self._start_times_ms.pop(name, None)
+            stored = self._start_times_ms.get(name, proof or None)
+            proofs[name] = b"" if stored is None else msgspec.msgpack.encode(stored)
+        return proofs
+
+    def _resolve_deferred_start(self, partition: str, number: int) -> None:
+        position = self._deferred_starts.pop(partition)
+        if isinstance(position, int) and isinstance(self._start, datetime):
+            self._start_times_ms[partition] = position
+        self._fetcher.seek_partition(number, 0, (), partition.partition("@")[2], self._start_times_ms.get(partition))
+        self._fetcher.skip_to_offset(number, self._monitor.query_offset(number, position))
+
+    def _select_current_partitions(self, partitions: Sequence[str]) -> dict[str, int]:
+        """Return the numbers of those that belong to the current topic, and release the others."""
+        topic_id = self._monitor.poll_metadata().topic_id
+        numbers = {name: self._parse_partition(name) for name in partitions if self._check_topic_id(name, topic_id)}
+        self.release_partitions([name for name in partitions if name not in numbers])
+        if topic_id != self._topic_id and self._owned:
+            self._fetcher.verify_positions(self._owned)  # A name without an ID also matches the new topic.
+        self._topic_id = topic_id
+        return numbers
+
+    def _build_block(self, name: str, messages: list[Any]) -> RecordBlock:
+        now_ms = self._clock.get_time_ms()
+        keys: list[Key] = []
+        if self._key is None:
+            keys = [name if (key := message.key()) is None else _decode_key(key) for message in messages]
+        times_ms = [time_ms if (time_ms := message.timestamp()[1]) >= 0 else now_ms for message in messages]
+        offsets, values = [message.offset() for message in messages], [message.value() for message in messages]
+        block = RecordBlock(name, offsets, values, keys, times_ms, list(times_ms) if self._uses_message_time else [])
+        if self._metadata_field is not None:
+            block.metadata = messages
+        reject_future_times(block, self._get_max_clock_ms())
+        return block
+
+    def _decode_block(self, block: RecordBlock) -> None:
+        if self.decode_record is None:
+            super()._decode_block(block)
+        else:
+            block.records = block.map_values(
+                self.decode_record, block.contents, lambda error: f"decode raised {error!r}"
+            )
+            if self._schema is not None:
+                block.map_values(partial(msgspec.convert, type=self._schema), block.records)
+        if self._metadata_field is not None:
+            block.map_values(self._add_metadata, zip(block.records, block.metadata, strict=True))
+
+    def _add_metadata(self, pair: tuple[Any, Any]) -> None:
+        record, message = pair
+        if self._metadata_field in record:
+            raise ValueError(f"the record already has the field {self._metadata_field!r}, which is metadata_field")
+        record[self._metadata_field] = {
+            "partition": message.partition(),
+            "offset": message.offset(),
+            "timestamp_ms": message.timestamp()[1],
+            "key": message.key(),
+            "headers": message.headers() or [],
+        }
+
+    def _check_topic_id(self, partition: str, topic_id: str) -> bool:
+        """Return whether partition belongs to the topic with topic_id. Raise instead of False, unless skip_deleted."""
+        stored_id = partition.partition("@")[2]
+        if stored_id in ("", topic_id):
+            return True
+        if not topic_id:
+            raise ConnectionError(f"the brokers report no ID for Kafka topic {self._topic!r}; expected {stored_id}")
+        if self.skips_deleted_input:
+            return False
+        raise InputDeletedError(
+            f"Kafka topic {self._topic!r} was deleted and created again: its ID is {topic_id}, but the job has offsets "
+            f"of ID {stored_id}; set skip_deleted=True to read the new topic from its start"
+        )
+
+    def _parse_partition(self, partition: str) -> int:
+        topic, _, number = _remove_topic_id(partition).rpartition("-")
+        if topic != self._topic:
+            raise ValueError(f"the source has offsets of topic {topic!r}; use a new job name for {self._topic!r}")
+        return int(number)
+
+
+def _remove_topic_id(partition: str) -> str:
+    return partition.partition("@")[0]
+
+
+def _decode_key(key: bytes) -> str:
+    """Return UTF-8 text unchanged, and other bytes as escapes. Distinct keys give distinct results."""
+    return (_AMBIGUOUS_BACKSLASH.sub(rb"\\x5c", key) if b"\\" in key else key).decode(errors="backslashreplace")

@@ -1,0 +1,1 @@
+"""The event times and in-band watermarks inside a worker."""

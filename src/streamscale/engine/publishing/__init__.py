@@ -1,0 +1,1 @@
+"""Publishes committed output to external sinks."""

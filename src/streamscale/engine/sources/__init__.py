@@ -1,0 +1,1 @@
+"""Cuts the partitions of sources into epochs."""

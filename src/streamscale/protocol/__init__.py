@@ -1,0 +1,1 @@
+"""The messages between a worker and the coordinator of its job."""

@@ -1,0 +1,1 @@
+"""Batches of records: their columns, encoding, copying and order."""

@@ -1,0 +1,170 @@
+"""Serialization of columns, for the network and for stored output.
+
+Objects travel between a job's workers as pickles, which keep the job's own classes. Stored output is read without
+the job's code, and never contains a pickle.
+"""
+
+import math
+import pickle
+from collections.abc import Callable, Sequence
+from functools import lru_cache
+from itertools import chain
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from streamscale.records.base_values import convert_numpy_value
+from streamscale.records.batch import RECORD_COLUMN, Batch
+from streamscale.records.columns import Array, MixedNumbers, build_object_array, is_mixed_column, list_values
+from streamscale.records.instance_keys import UntypedKey
+from streamscale.records.tagged_values import decode_tagged, encode_tagged
+from streamscale.records.value_copies import pickle_records
+
+# Version 1 has no extension types. Versions 1 and 2 name RECORD_COLUMN "record".
+OUTPUT_FORMAT_VERSION = 3
+_OBJECT_DTYPE = np.dtype(object).str
+_MIXED_NUMBERS_DTYPE = "numbers"
+
+
+class _JsonKey:
+    """The text of a converted dictionary key. Unlike a str, it cannot replace another key with the same text."""
+
+    def __init__(self, text: str) -> None:
+        self.text = text
+
+
+def _get_key_text(key: Any) -> str:
+    if not isinstance(key, _JsonKey):
+        raise TypeError(f"Encoding objects of type {type(key).__name__} is unsupported")
+    return key.text
+
+
+_JSON_ENCODER = msgspec.json.Encoder(enc_hook=_get_key_text)
+
+
+class ColumnType(msgspec.Struct, frozen=True, array_like=True):
+    dtype: str
+    row_shape: tuple[int, ...]
+
+
+class _StoredBatch(msgspec.Struct):
+    """The columns are the keys, the event times, and then the named columns."""
+
+    version: int
+    names: list[str] = []
+    types: list[ColumnType] = []
+    buffers: list[memoryview] = []
+
+
+encode_value = msgspec.msgpack.Encoder(
+    enc_hook=lambda value: value.value if type(value) is UntypedKey else convert_numpy_value(value)
+).encode
+
+
+def get_column_type(column: Array) -> ColumnType:
+    if is_mixed_column(column):
+        return ColumnType(_MIXED_NUMBERS_DTYPE, column.shape[1:])
+    return _build_column_type(column.dtype, column.shape[1:])
+
+
+@lru_cache(maxsize=256)
+def _build_column_type(dtype: np.dtype[Any], row_shape: tuple[int, ...]) -> ColumnType:
+    if dtype.names:
+        raise TypeError(f"structured dtype {dtype} is not supported; use one column per field")
+    return ColumnType(dtype.str, row_shape)
+
+
+def encode_column_ranges(
+    column: Array, ranges: Sequence[tuple[int, int]], encode_objects: Callable[[Any], bytes] = pickle_records
+) -> list[memoryview]:
+    """Return one buffer for each (start, end) range of rows."""
+    if column.dtype == object:
+        values = column.tolist()
+        return [memoryview(encode_objects(values[start:end])) for start, end in ranges]
+    data = np.ascontiguousarray(column).reshape(-1).view(np.uint8).data
+    row_bytes = len(data) // max(len(column), 1)
+    return [data[start * row_bytes : end * row_bytes] for start, end in ranges]
+
+
+def decode_column(
+    column_type: ColumnType, buffers: Sequence[memoryview], decode_objects: Callable[[memoryview], Any] = pickle.loads
+) -> Array:
+    """Return the concatenation of the rows in buffers, as a new writable array."""
+    if column_type.dtype in (_OBJECT_DTYPE, _MIXED_NUMBERS_DTYPE):
+        values = list(map(decode_objects, buffers))
+        for _ in range(1 + len(column_type.row_shape)):
+            values = list(chain.from_iterable(values))
+        column = build_object_array(values).reshape(-1, *column_type.row_shape)
+        return column if column_type.dtype == _OBJECT_DTYPE else column.view(MixedNumbers)
+    return np.frombuffer(bytearray().join(buffers), column_type.dtype).reshape(-1, *column_type.row_shape)
+
+
+def list_columns(batch: Batch) -> list[Array]:
+    return [batch.keys, batch.times_ms, *batch.columns.values()]
+
+
+def encode_output_values(values: list[Any]) -> bytes:
+    """Raise TypeError if a reader could not decode and print the result."""
+    return encode_tagged(values, _verify_readable)
+
+
+def _verify_readable(content: bytes) -> None:
+    try:
+        encode_json_lines(decode_tagged(content))
+    except (TypeError, ValueError) as error:
+        raise TypeError(f"cannot commit a record that could not be read as JSON: {error}") from error
+
+
+def encode_batch(batch: Batch) -> bytes:
+    """Return the content of an output part."""
+    columns = list_columns(batch)
+    for name, column in batch.columns.items():
+        if column.dtype.kind in "mM":
+            list_values(column)  # refuses, before the commit, a value that no reader could convert
+        elif column.dtype.kind == "c" or column.dtype.type is np.longdouble:
+            raise TypeError(f"output column {name!r} has dtype {column.dtype}, which has no standard type")
+    buffers = [encode_column_ranges(column, [(0, len(batch))], encode_output_values)[0] for column in columns]
+    types = [get_column_type(column) for column in columns]
+    return encode_value(_StoredBatch(OUTPUT_FORMAT_VERSION, list(batch.columns), types, buffers))
+
+
+def decode_batch(content: bytes | memoryview) -> Batch:
+    """Return the records of an output part, in source order."""
+    stored = msgspec.msgpack.decode(content, type=_StoredBatch)
+    if not 1 <= stored.version <= OUTPUT_FORMAT_VERSION:
+        raise ValueError(f"output part has format version {stored.version}; expected 1 to {OUTPUT_FORMAT_VERSION}")
+    columns = [
+        decode_column(type_, [buffer], decode_tagged)
+        for type_, buffer in zip(stored.types, stored.buffers, strict=True)
+    ]
+    names = [RECORD_COLUMN if name == "record" and stored.version < 3 else name for name in stored.names]
+    return Batch(columns[0], columns[1], dict(zip(names, columns[2:], strict=True)))
+
+
+def encode_json_lines(records: list[Any]) -> bytes:
+    """Encode output records. JSON has no NaN or infinity, so they become "NaN", "Infinity" and "-Infinity"."""
+    try:
+        # msgspec writes them as null.
+        if b"null" not in (content := _JSON_ENCODER.encode_lines(records)):
+            return content
+    except TypeError:
+        pass  # a dictionary key needs conversion
+    return _JSON_ENCODER.encode_lines(list(map(_convert_for_json, records)))
+
+
+def _convert_for_json(value: Any) -> Any:
+    if isinstance(value, float) and not math.isfinite(value):
+        return "NaN" if math.isnan(value) else "Infinity" if value > 0 else "-Infinity"
+    if isinstance(value, dict):
+        # A comprehension would add a frame per level, and halve the depth that can be printed.
+        return dict(zip(map(_convert_json_key, value), list(map(_convert_for_json, value.values())), strict=True))
+    if isinstance(value, list | tuple | set | frozenset):
+        return list(map(_convert_for_json, value))
+    return value
+
+
+def _convert_json_key(key: Any) -> Any:
+    if key is None or isinstance(key, bool | tuple | frozenset):
+        return _JsonKey(_JSON_ENCODER.encode(_convert_for_json(key)).decode())
+    return key

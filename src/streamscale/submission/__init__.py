@@ -1,0 +1,1 @@
+"""Loading and packaging job files, and describing their keys for compatibility checks."""
