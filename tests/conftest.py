@@ -11,6 +11,7 @@ from streamscale.engine.event_time import series_times
 from streamscale.storage.factory import open_store
 from tests.support.known_issues import read_known_issue_titles
 from tests.support.services import MinioServer, PostgresServer
+from tests.support.tiers import is_quick_test
 from tests.support.tools import extend_path
 from tests.support.workers import WorkerHarness
 
@@ -22,8 +23,14 @@ def pytest_configure():
         del os.environ[name]
 
 
-def pytest_collection_modifyitems(items):
+def pytest_addoption(parser):
+    parser.addoption("--quick", action="store_true", help="run only the quick tests that need no server")
+
+
+def pytest_collection_modifyitems(config, items):
     """Start the longest files first, so that they run beside the others."""
+    if config.getoption("--quick"):
+        items[:] = filter(is_quick_test, items)
     items.sort(key=lambda item: item.path.parent.name != "expectations")
 
 

@@ -4,6 +4,8 @@ import pytest
 
 from tests.autoscaler.record_job import RecordJob
 
+pytestmark = pytest.mark.slow
+
 SEEDS = pytest.mark.parametrize("seed", range(3))
 
 

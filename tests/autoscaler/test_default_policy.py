@@ -18,6 +18,8 @@ from tests.autoscaler.fluid_job import (
     get_daily_factor,
 )
 
+pytestmark = pytest.mark.slow
+
 
 @pytest.mark.parametrize("time_scale", [1, 240])
 @pytest.mark.parametrize(("rate", "expected"), [(20_000, 16), (13_500, 11), (5000, 4), (700, 1)])

@@ -14,6 +14,8 @@ from streamscale.protocol.worker import IdleRule
 from tests.support.source_job import SourceJob
 from tests.support.waiting import wait_until
 
+pytestmark = pytest.mark.slow
+
 START_S = 1_700_000_000
 
 

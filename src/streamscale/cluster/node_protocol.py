@@ -16,7 +16,7 @@ from streamscale.protocol.worker import Deploy, Prefetch, WorkerCommand, WorkerE
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
 
-PROTOCOL_VERSION = 9
+PROTOCOL_VERSION = 10
 # An agent sends a NodeReport, empty if need be, at least this often, except after NodeCommands.is_poll.
 HEARTBEAT_INTERVAL_S = 0.25
 # A coordinator sends NodeCommands, empty if need be, at least this often.

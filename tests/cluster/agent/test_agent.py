@@ -11,6 +11,7 @@ import msgspec
 import psutil
 import pytest
 
+from streamscale.cluster import node_protocol as protocol
 from streamscale.cluster import records
 from streamscale.cluster.agent import bundler, oom_kills
 from streamscale.cluster.agent.forking import ForkClient
@@ -19,7 +20,6 @@ from streamscale.cluster.agent.service import run_agent
 from streamscale.cluster.config import AgentConfig, ClusterAccess, NodeSize
 from streamscale.errors import InvalidInputError
 from streamscale.graph.assignment import Assignment
-from streamscale.protocol import node as protocol
 from streamscale.protocol.worker import Deploy, EpochDone, Failed, JobProgram, MetricsReport, Stalled, StartEpoch
 from streamscale.storage.factory import open_store as open_object_store
 from streamscale.transport.credentials import create_credentials

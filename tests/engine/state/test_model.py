@@ -6,6 +6,8 @@ import pytest
 from streamscale.engine.state import patched_values, patches
 from tests.engine.state.cluster import KEY_GROUP_COUNT, WORKER_COUNT
 
+pytestmark = pytest.mark.slow
+
 
 def draw_owners(cluster):
     is_moved = cluster.random.random(KEY_GROUP_COUNT) < 0.4

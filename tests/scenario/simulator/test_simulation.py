@@ -10,6 +10,8 @@ from streamscale.scenario.report import build_report, count_violations
 from streamscale.scenario.simulator.run import Simulation
 from tests.support.scenarios import build_event, build_operator, create_scenario, write_scenario
 
+pytestmark = pytest.mark.slow
+
 CURVE_PATH = Path(__file__).parents[3] / "scenarios/curves/video-evening.csv"
 # One subtask of counter is half busy at the default 1,000 events/s.
 HALF_BUSY = {"cost_us": 500}
