@@ -52,7 +52,7 @@ def run_bench(arguments: argparse.Namespace) -> int:
     from streamscale.scenario.reader import read_scenario
 
     validate_cluster_arguments(arguments)
-    scenario = read_scenario(arguments.scenario)
+    scenario = read_scenario(arguments.scenario, arguments.first_speed_column)
     if scenario.jobs[0].table.flink:
         raise InvalidInputError(f"{arguments.scenario}: jobs.flink applies only to `streamscale simulate`")
     create_output_directory(arguments.output)

@@ -15,6 +15,13 @@ def add_scenario_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--output", type=Path, required=True, metavar="DIR", help="gets report.json and report.html")
     parser.add_argument("--policy", choices=POLICY_NAMES, default="default", help="the autoscaling policy")
     add_rescale_mode_argument(parser)
+    parser.add_argument(
+        "--first-speed-column",
+        type=int,
+        default=0,
+        metavar="INDEX",
+        help="the column of cluster.node_speeds that the first node takes, counted from 0",
+    )
 
 
 def create_output_directory(output_directory: Path) -> None:

@@ -34,7 +34,7 @@ def run_simulate(arguments: argparse.Namespace) -> int:
     from streamscale.scenario.simulator.recorded_traffic import apply_recorded_traffic
     from streamscale.scenario.simulator.run import Simulation
 
-    scenario = read_scenario(arguments.scenario)
+    scenario = read_scenario(arguments.scenario, arguments.first_speed_column)
     if arguments.traffic:
         scenario = apply_recorded_traffic(scenario, arguments.traffic, arguments.traffic_column)
     create_output_directory(arguments.output)

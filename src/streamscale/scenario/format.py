@@ -53,6 +53,7 @@ class ClusterTable(Table, frozen=True, kw_only=True):
     min_billing_s: NonNegative = 0  # curve time
     network_mb_per_s: Positive = 125
     store_latency_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0  # the median of a write
+    node_speeds: str | None = None  # a CSV file
     speed_spread: Annotated[float, msgspec.Meta(ge=0, le=0.3)] = 0  # the relative standard deviation among nodes
     core_wait_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0  # of a worker's busy time
     transfer_cpu_factor: Positive = 1

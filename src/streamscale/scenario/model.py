@@ -20,6 +20,7 @@ from streamscale.scenario.format import (
     ScenarioTable,
     VertexTable,
 )
+from streamscale.scenario.node_speeds import NodeSpeeds
 from streamscale.scenario.seeds import derive_seed, draw_normal, draw_uniform
 from streamscale.scenario.traffic import SourceTraffic
 
@@ -101,6 +102,7 @@ class Scenario:
     table: ScenarioTable
     jobs: list[ScenarioJob]
     events: list[Event]
+    node_speeds: NodeSpeeds | None
 
     def get_event_jobs(self, event: Event) -> list[ScenarioJob]:
         """Return the jobs that event applies to; for a fault without a job key, all of them."""
@@ -137,7 +139,7 @@ def _build_operator_spec(vertex: VertexTable) -> OperatorSpec:
     return OperatorSpec(vertex.name, "source", (), *bounds)
 
 
-def expand_scenario(table: ScenarioTable, curves: dict[str, Curve]) -> Scenario:
+def expand_scenario(table: ScenarioTable, curves: dict[str, Curve], node_speeds: NodeSpeeds | None) -> Scenario:
     """Create the job copies of a validated table. curves has an entry for each value of a source's curve key."""
     events = [
         Event(index, event, None if event.during_rescale else event.at_s) for index, event in enumerate(table.events)
@@ -164,7 +166,7 @@ def expand_scenario(table: ScenarioTable, curves: dict[str, Curve]) -> Scenario:
                 for source in job.sources
             }
             jobs.append(ScenarioJob(name, seed, job, sources, own_events))
-    return Scenario(table, jobs, events)
+    return Scenario(table, jobs, events, node_speeds)
 
 
 def change_play_speed(scenario: Scenario, factor: float) -> Scenario:
@@ -176,4 +178,5 @@ def change_play_speed(scenario: Scenario, factor: float) -> Scenario:
         time_scale=scenario.table.time_scale * factor,
     )
     sources = [source for job in scenario.jobs for source in job.sources.values()]
-    return expand_scenario(table, {source.table.curve: source.curve for source in sources if source.table.curve})
+    curves = {source.table.curve: source.curve for source in sources if source.table.curve}
+    return expand_scenario(table, curves, scenario.node_speeds)

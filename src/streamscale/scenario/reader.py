@@ -22,6 +22,7 @@ from streamscale.scenario.model import (
     get_copy_names,
     is_event_for_job,
 )
+from streamscale.scenario.node_speeds import NodeSpeeds, read_node_speeds
 
 MAX_JOB_COUNT = 100_000
 FRACTION_ACTIONS = ("set_hot_key", "drop_metrics", "fail_provisioning")
@@ -37,8 +38,8 @@ OPERATOR_KEY_KINDS = {
 }
 
 
-def read_scenario(path: Path) -> Scenario:
-    """Raise InvalidInputError, naming the file and the key, if the scenario or one of its curves is invalid."""
+def read_scenario(path: Path, first_speed_column: int = 0) -> Scenario:
+    """Raise InvalidInputError, naming the file and the key, if the scenario or a file that it names is invalid."""
     text = read_text_file(path)
     with _prefix_errors(str(path)):
         try:
@@ -46,7 +47,8 @@ def read_scenario(path: Path) -> Scenario:
         except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
             raise InvalidInputError(str(error).replace("`$.", "`")) from None
         table = _validate_scenario(table)
-        return expand_scenario(table, _read_curves(table, path.parent))
+        node_speeds = _read_node_speeds(table, path.parent, first_speed_column)
+        return expand_scenario(table, _read_curves(table, path.parent), node_speeds)
 
 
 @contextmanager
@@ -75,6 +77,14 @@ def _read_curves(table: ScenarioTable, directory: Path) -> dict[str, Curve]:
                 with _prefix_errors(f"jobs[{job_index}].sources[{index}].curve"):
                     curves[source.curve] = read_curve(directory / source.curve)
     return curves
+
+
+def _read_node_speeds(table: ScenarioTable, directory: Path, first_column: int) -> NodeSpeeds | None:
+    if table.cluster.node_speeds is None:
+        _require(first_column == 0, "--first-speed-column needs cluster.node_speeds")
+        return None
+    with _prefix_errors("cluster.node_speeds"):
+        return read_node_speeds(directory / table.cluster.node_speeds).rotate_columns(first_column)
 
 
 def _validate_scenario(table: ScenarioTable) -> ScenarioTable:

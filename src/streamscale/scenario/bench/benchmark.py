@@ -64,8 +64,10 @@ def bench_running_cluster(scenario: Scenario, cluster: BenchCluster, options: Be
     for event in filter(needs_local_cluster, scenario.events):
         feature = "during_rescale" if event.table.during_rescale else f"action {event.table.action}"
         raise InvalidInputError(f"events[{event.index}]: {feature} needs a cluster that bench starts itself")
-    if scenario.table.cluster.store_latency_s or options.pin_cores:
-        raise InvalidInputError("cluster.store_latency_s and --pin-cores need a cluster that bench starts itself")
+    if scenario.table.cluster.store_latency_s or scenario.node_speeds or options.pin_cores:
+        raise InvalidInputError(
+            "cluster.store_latency_s, cluster.node_speeds and --pin-cores need a cluster that bench starts itself"
+        )
     # Submitting the name of an earlier run's job would resume that job.
     suffix = uuid.uuid4().hex[:6]
     jobs = [dataclasses.replace(job, name=f"{job.name}.{suffix}") for job in scenario.jobs]

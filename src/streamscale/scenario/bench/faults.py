@@ -4,13 +4,14 @@ import asyncio
 import math
 import random
 from collections.abc import Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 from streamscale.cluster.local import LocalCluster
 from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT, LocalEtcdCluster
 from streamscale.scenario.bench.fault_operations import FaultOperations, get_member_operations, get_process_operations
 from streamscale.scenario.bench.observer import ClusterObserver
 from streamscale.scenario.bench.provisioning import set_failure_fraction
+from streamscale.scenario.bench.steal import suspend_node_speed
 from streamscale.scenario.bench.timer import RunTimer
 from streamscale.scenario.bench.trace import JobTrace
 from streamscale.scenario.events import Event
@@ -113,11 +114,14 @@ class EventDriver:
         rescale = self._observer.find_rescale(jobs)
         fault.fired_at_s, fault.rescale_phase = self._timer.get_time_s(), rescale[1] if rescale else None
         fault.process_names = names
-        await asyncio.gather(*(asyncio.to_thread(apply) for apply, _ in operations))
-        await self._timer.sleep_until(min(event.end_s, self._scenario.table.duration_s))
-        if event.table.duration_s is not None:
-            fault.ended_s = self._timer.get_time_s()
-        await asyncio.gather(*(asyncio.to_thread(undo) for _, undo in operations))
+        with ExitStack() as stack:
+            for name in names if fault.target == "node" and fault.action in ("pause", "slow") else ():
+                stack.enter_context(suspend_node_speed(self._cluster.directory, name))
+            await asyncio.gather(*(asyncio.to_thread(apply) for apply, _ in operations))
+            await self._timer.sleep_until(min(event.end_s, self._scenario.table.duration_s))
+            if event.table.duration_s is not None:
+                fault.ended_s = self._timer.get_time_s()
+            await asyncio.gather(*(asyncio.to_thread(undo) for _, undo in operations))
         self._failed_names.difference_update(names)
 
     async def _rank_targets(self, event: Event, jobs: list[str]) -> dict[str, FaultOperations]:

@@ -19,6 +19,7 @@ from streamscale.scenario.bench.faults import EventDriver
 from streamscale.scenario.bench.observer import ClusterObserver
 from streamscale.scenario.bench.progress import ProgressDisplay, ProgressSample
 from streamscale.scenario.bench.resources import ResourceMonitor, list_node_pids
+from streamscale.scenario.bench.steal import SpeedPlayer
 from streamscale.scenario.bench.submission import JobSubmitter
 from streamscale.scenario.bench.timer import RunTimer
 from streamscale.scenario.bench.trace import JobTrace
@@ -108,7 +109,10 @@ class BenchRun:
         if local := self.cluster.local:
             local.set_node_startup_delay(local.options.node_startup_s)
         self.timer.start_time_s = time.time() + start_delay_s
-        async with asyncio.TaskGroup() as tasks:
+        async with AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+            if local and (speeds := self.scenario.node_speeds):
+                player = SpeedPlayer(local.directory, speeds, self.timer.start_time_s, self.scenario.table.duration_s)
+                stack.enter_context(player.run_process())
             tasks.create_task(self._count_decisions())
             await self._submitter.start_traffic(self.timer.start_time_s)
             await self.timer.sleep_until(0)

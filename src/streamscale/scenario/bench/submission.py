@@ -36,6 +36,7 @@ class JobSubmitter:
             scenario.table.duration_s,
             scenario.table.checkpoint_interval_s,
             str(cluster.local.directory.root) if cluster.local else None,
+            has_steal_time=scenario.node_speeds is not None,
         )
 
     async def submit_jobs(self) -> None:

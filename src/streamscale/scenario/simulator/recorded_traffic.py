@@ -27,4 +27,6 @@ def apply_recorded_traffic(scenario: Scenario, path: Path, value_column: str | N
         replace(job, sources=tuple(replace(source, curve=str(path), curve_start_s=start_s) for source in job.sources))
         for job in table.jobs
     )
-    return expand_scenario(replace(table, duration_s=duration_s, time_scale=1, jobs=jobs), {str(path): curve})
+    return expand_scenario(
+        replace(table, duration_s=duration_s, time_scale=1, jobs=jobs), {str(path): curve}, scenario.node_speeds
+    )

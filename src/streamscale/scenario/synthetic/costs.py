@@ -8,6 +8,7 @@ from streamscale.api.context import get_context
 from streamscale.scenario.events import select_events
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.synthetic.clock import RunClock
+from streamscale.scenario.synthetic.steal_time import open_own_counter
 
 # zlib releases the GIL for a buffer of this size, as the NumPy calls of a real batch function do.
 CPU_WORK_BUFFER = bytes(16384)
@@ -35,9 +36,16 @@ class OperatorCost:
         if self._has_cost and (time_s := self._clock.get_time_s()) < self._clock.parameters.duration_s:
             factor = get_context().parallelism[self._table.name] ** self._table.cost_exponent
             duration_s = record_count * float(self._job.get_costs_us(self._table.name, time_s)) * factor / 1e6
-            (consume_cpu if self._table.cost_mode == "cpu" else time.sleep)(duration_s)
+            (consume_cpu if self._table.cost_mode == "cpu" else self._sleep)(duration_s)
         if self._has_limit:
             self._wait_for_tokens(record_count)
+
+    def _sleep(self, duration_s: float) -> None:
+        parameters = self._clock.parameters
+        if parameters.has_steal_time:
+            open_own_counter(parameters.shared_directory).sleep_running(duration_s)
+        else:
+            time.sleep(duration_s)
 
     def _wait_for_tokens(self, record_count: float) -> None:
         """Apply a token bucket in which each subtask has an equal share of max_rate and a burst of one checkpoint."""

@@ -28,6 +28,7 @@ class RunParameters(msgspec.Struct, frozen=True):
     checkpoint_interval_s: float
     # A directory that the workers share with bench; None if they run on other hosts.
     shared_directory: str | None = None
+    has_steal_time: bool = False
 
 
 class _Source(msgspec.Struct):
