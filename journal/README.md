@@ -60,6 +60,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The PostgreSQL sink is one message](postgres-sink.md)
 - [The price of held capacity](priced-holds.md)
 - [The phases, faults and limits of the promise check](promise-check-method.md)
+- [One rule for copying records](record-copies.md)
 - [Which records a custom sink's call has](record-identity.md)
 - [A total order of records](record-order.md)
 - [When a live rescale switches](rescale-switch.md)

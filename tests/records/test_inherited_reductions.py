@@ -15,8 +15,6 @@ from streamscale.records.result_copies import copy_result
 from tests.engine.operators.test_operators import define_job
 from tests.records.test_result_copies import Amounts, Cents, InvalidAmountError
 from tests.records.test_value_copies import (
-    CONSTRUCTOR_XFAIL,
-    PLANS,
     Envelope,
     copy_record,  # noqa: F401
     exchange_records,
@@ -122,11 +120,7 @@ VALUES = [
 
 
 @pytest.mark.parametrize("value", VALUES, ids=lambda value: type(value).__name__)
-def test_subclass_keeps_its_value(copy_record, value, request):  # noqa: F811
-    edge_types = Instant, Planet, Cents, Percent, Topic
-    exact_types = {"exchange": edge_types, "emission": edge_types, "sort": (Instant, Planet, Line)}
-    if not isinstance(value, exact_types.get(request.node.callspec.params["copy_record"], object)):
-        request.applymarker(CONSTRUCTOR_XFAIL)
+def test_subclass_keeps_its_value(copy_record, value):  # noqa: F811
     copied = copy_record({"value": value})["value"]
     assert (type(copied), repr(copied), str(copied)) == (type(value), repr(value), str(value))
     assert getattr(copied, "__dict__", None) == getattr(value, "__dict__", None)
@@ -146,8 +140,13 @@ class Currency(str):
         return CURRENCIES.setdefault(code, super().__new__(cls, code))
 
 
-def test_interned_value_keeps_its_identity(copy_record):  # noqa: F811
-    assert copy_record(Currency("EUR")) is Currency("EUR")
+class ReducedCurrency(Currency):
+    def __reduce__(self):
+        return ReducedCurrency, (str(self),)
+
+
+def test_own_reduction_keeps_an_identity(copy_record):  # noqa: F811
+    assert copy_record(ReducedCurrency("EUR")) is ReducedCurrency("EUR")
 
 
 class LockedCounter(Counter):
@@ -156,27 +155,9 @@ class LockedCounter(Counter):
         self.lock = threading.Lock()
 
 
-def test_unpicklable_attribute_is_rebuilt_by_the_constructor(copy_record):  # noqa: F811
-    copied = copy_record(LockedCounter("aa"))
-    assert copied == {"a": 2} and not copied.lock.locked()
-
-
 def test_object_beside_an_unpicklable_subclass_is_copied():
     original = Envelope([LockedCounter("a"), []])
     assert copy_result(original).content[1] is not original.content[1]
-
-
-class Distance:
-    def __init__(self, kilometers):
-        self.meters = kilometers * 1000
-
-    def __reduce__(self):
-        return Distance, (self.meters,)
-
-
-@pytest.mark.xfail(reason="Some constructors prevent an exact copy", strict=True, raises=AssertionError)
-def test_class_whose_own_reduction_converts_again_keeps_its_value():
-    assert exchange_records([Distance(1)])[0].meters == 1000
 
 
 class CachingText(str):
@@ -221,16 +202,6 @@ def test_items_in_a_result_are_not_converted_again():
     assert copy_result(totals) == {"a": 300}
 
 
-class Usage(Counter):
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
-        self.plan = PLANS["paid"]
-
-
-def test_object_that_a_constructor_looks_up_is_not_copied(copy_record):  # noqa: F811
-    assert copy_record(Usage("ab")).plan is PLANS["paid"]
-
-
 class Headers(OrderedDict):
     def __init__(self):
         super().__init__()
@@ -258,15 +229,3 @@ class StatusError(Exception):
 
 def test_exception_with_slots_is_accepted(copy_record):  # noqa: F811
     assert "404" in str(copy_record(StatusError(404)).status)
-
-
-class MissingNumber(float):
-    instance = None
-
-    def __new__(cls, *_):
-        cls.instance = cls.instance or super().__new__(cls, "nan")
-        return cls.instance
-
-
-def test_interned_nan_keeps_its_identity():
-    assert exchange_records([MissingNumber()])[0] is MissingNumber()

@@ -175,7 +175,6 @@ def test_cycle_through_a_struct_and_a_dataclass_is_kept():
     assert copied.tags[9].amount is copied and copied.cents == 100
 
 
-@pytest.mark.xfail(reason="Some constructors prevent an exact copy", strict=True)
 def test_reused_result_with_a_constructor_keeps_its_values():
     copied = copy_result(amounts := Amounts([1]))
     amounts.clear()

@@ -1,11 +1,13 @@
 """Whatever pickle accepts crosses an edge, in a batch of any size."""
 
 import dataclasses
+import enum
 import gc
 import pickle
 import re
 import threading
 import weakref
+from functools import cached_property
 
 import msgspec
 import pytest
@@ -17,15 +19,6 @@ from streamscale.records.result_copies import copy_result
 from streamscale.records.value_copies import copy_value
 
 COPY_MODES = ["exchange", "emission", "result", "nested-result", "sort"]
-CONSTRUCTOR_XFAIL = pytest.mark.xfail(reason="Some constructors prevent an exact copy", strict=True)
-POST_INIT_XFAIL = pytest.mark.xfail(reason="An exchange runs `__post_init__` again", strict=True)
-ATTRIBUTE_XFAIL = pytest.mark.xfail(reason="A `Struct`'s undeclared attributes are not copied exactly", strict=True)
-
-
-def parametrize_copy_modes(mark, *failing_modes):
-    """Parametrize the fixture copy_record, and apply mark to failing_modes."""
-    modes = [pytest.param(mode, marks=[mark] if mode in failing_modes else []) for mode in COPY_MODES]
-    return pytest.mark.parametrize("copy_record", modes, indirect=True)
 
 
 def exchange_records(records):
@@ -63,7 +56,6 @@ class Price(msgspec.Struct, dict=True, kw_only=True):
 
 
 @pytest.mark.parametrize("copy_records", [exchange_records, copy_value])
-@CONSTRUCTOR_XFAIL
 def test_post_init_does_not_change_a_struct_again(copy_records):
     (price,) = copy_records([Price(cents=1, tags=[])])
     assert (price.cents, price.tags, price.original) == (100, ["converted"], 1)
@@ -81,12 +73,17 @@ class Cart(msgspec.Struct, dict=True):
     def __post_init__(self):
         self.by_sku = {item["sku"]: item for item in self.items}
         self.alias = self.items
-        self.match = re.match("a", self.items[0]["sku"])
+
+    @cached_property
+    def match(self):
+        return re.match("a", self.items[0]["sku"])
 
 
 @pytest.mark.parametrize("copy_records", [exchange_records, copy_value])
-def test_post_init_rebuilds_derived_attributes(copy_records):
-    (cart,) = copy_records([Cart([{"sku": "a"}])])
+def test_derived_attributes_refer_to_the_copied_fields(copy_records):
+    original = Cart([{"sku": "a"}])
+    assert original.match
+    (cart,) = copy_records([original])
     assert cart.by_sku["a"] is cart.items[0] and cart.alias is cart.items and cart.match[0] == "a"
 
 
@@ -95,7 +92,6 @@ class FlaggedOrder(msgspec.Struct, dict=True):
         self.flags = []
 
 
-@POST_INIT_XFAIL
 def test_exchange_keeps_an_attribute_that_changed_after_construction():
     (order := FlaggedOrder()).flags.append("large")
     assert exchange_records([order])[0].flags == ["large"]
@@ -109,7 +105,6 @@ class ConvertedOrder(msgspec.Struct):
             item["cents"] *= 100
 
 
-@POST_INIT_XFAIL
 def test_exchange_does_not_convert_a_nested_field_again():
     assert exchange_records([ConvertedOrder([{"cents": 3}])])[0].items == [{"cents": 300}]
 
@@ -155,24 +150,20 @@ class Span(msgspec.Struct, dict=True, weakref=True):
 
 
 @pytest.mark.parametrize("order_type", [ConvertedOrder, ExtensibleOrder])
-@parametrize_copy_modes(POST_INIT_XFAIL, "exchange", "emission", "sort")
 def test_nested_field_is_converted_once(copy_record, order_type):
     assert copy_record(order_type([{"cents": 3}])).items == [{"cents": 300}]
 
 
-@parametrize_copy_modes(POST_INIT_XFAIL, "exchange", "emission", "sort")
 def test_post_init_that_refuses_its_own_result_is_not_called_again(copy_record):
     assert copy_record({Duration("5s")}) == {Duration("5s")}
 
 
 @pytest.mark.parametrize("text", ["a", ["a"]])
-@parametrize_copy_modes(ATTRIBUTE_XFAIL, "exchange", "emission", "nested-result", "sort")
 def test_attribute_of_a_struct_without_post_init_is_kept(copy_record, text):
     (note := Note()).text = text
     assert copy_record(note).text == text
 
 
-@parametrize_copy_modes(ATTRIBUTE_XFAIL, "result", "nested-result")
 def test_attributes_still_refer_to_the_parts_of_their_struct(copy_record):
     copied = copy_record(span := Span([Span([])]))
     assert copied is not span and copied.alias is copied.children and copied.children[0].parent is copied
@@ -182,48 +173,76 @@ def test_attributes_still_refer_to_the_parts_of_their_struct(copy_record):
     assert reference() is None
 
 
-SENTINEL = object()
-
-
 class Settings(dict):
     __getattr__ = dict.__getitem__
 
 
-class Request(msgspec.Struct, dict=True):
-    kind: str
-
-    def __post_init__(self):
-        self.flags = []
-        self.derived = {"sentinel": SENTINEL, "settings": Settings(a=1), "lock": threading.Lock()}[self.kind]
+def test_mapping_whose_getattr_raises_key_error_is_copied(copy_record):
+    assert copy_record(Settings(a=1)).a == 1
 
 
-@pytest.mark.parametrize("kind", ["sentinel", "settings"])
-def test_attribute_that_does_not_survive_pickling_is_rebuilt(kind):
-    assert exchange_records([Request(kind)])[0].derived == Request(kind).derived
+def test_unpicklable_attribute_is_shared_over_a_forward_edge_and_refused_by_an_exchange():
+    (order := FlaggedOrder()).lock = threading.Lock()
+    copied = copy_result(order)
+    assert copied.lock is order.lock and copied.flags is not order.flags
+    with pytest.raises(TypeError, match=r"cannot pass a record.*lock"):
+        exchange_records([order])
 
 
-@POST_INIT_XFAIL
-def test_exchange_keeps_a_changed_attribute_beside_an_unpicklable_one():
-    (request := Request("lock")).flags.append("large")
-    assert exchange_records([request])[0].flags == ["large"]
-
-
-class Plan:
-    pass
-
-
-PLANS = {"paid": Plan()}
+class Plan(enum.Enum):
+    PAID = "paid"
 
 
 class Subscription(msgspec.Struct, dict=True):
     plan_name: str
 
     def __post_init__(self):
-        self.plan = PLANS[self.plan_name]
-        self.catalog = PLANS
+        self.plan = Plan(self.plan_name)
 
 
-@pytest.mark.parametrize("copy_records", [exchange_records, copy_value])
-def test_objects_that_post_init_looks_up_are_not_copied(copy_records):
-    (subscription,) = copy_records([Subscription("paid")])
-    assert subscription.plan is PLANS["paid"] and subscription.catalog is PLANS
+def test_enum_member_keeps_its_identity(copy_record):
+    assert copy_record(Subscription("paid")).plan is Plan.PAID
+
+
+class Click(msgspec.Struct):
+    user: str
+    pages: list
+
+
+class KeywordClick(msgspec.Struct, kw_only=True):
+    user: str
+    pages: list
+
+
+@dataclasses.dataclass(frozen=True)
+class View:
+    user: str
+    pages: list
+
+    def __post_init__(self):
+        self.pages.append("viewed")
+
+
+@pytest.mark.parametrize("record_type", [Click, KeywordClick, View])
+def test_batch_of_one_class_shares_no_object(record_type):
+    pages = []
+    records = [record_type(user=str(index), pages=pages) for index in range(20)]
+    for copies in exchange_records(records), list(map(copy_value, records)), list(map(copy_result, records)):
+        assert copies == records
+        assert len({id(pages), *(id(each.pages) for each in copies)}) == 21
+
+
+def test_batch_of_structs_is_converted_once():
+    records = [ConvertedOrder([{"cents": index}]) for index in range(20)]
+    assert exchange_records(records) == records
+
+
+def test_batch_keeps_an_attribute_of_one_instance():
+    records = [Envelope(index) for index in range(20)]
+    records[7].note = "a"
+    assert list(map(vars, exchange_records(records))) == list(map(vars, records))
+
+
+def test_result_keeps_two_references_to_one_object():
+    copied = copy_result(Envelope([shared := [], shared]))
+    assert copied.content[0] is copied.content[1] is not shared

@@ -1,101 +1,254 @@
-"""Pickles and copies records so that no two of them share a mutable object.
+"""Copies and pickles records so that no two of them share a mutable object. See journal/record-copies.md.
 
 With pickle's memo, records that share an object would still share it if, and only if, one worker receives both.
 """
 
 import copyreg
-import inspect
 import io
 import pickle
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+from enum import Enum
+from functools import lru_cache
+from itertools import repeat
+from types import FunctionType
 from typing import Any
+from uuid import UUID
 
 import msgspec
+import numpy as np
+from msgspec.structs import astuple, force_setattr
 
-from streamscale.records.base_values import convert_subclass
+from streamscale.records.instance_copies import allocate_struct, get_struct_attributes, reduce_instance
 from streamscale.records.tagged_values import SCALAR_TYPES
 
+# A plain object is a sentinel, which a copy would not equal.
+IMMUTABLE_TYPES = SCALAR_TYPES | {date, datetime, time, timedelta, Decimal, UUID, object}
 # Without the memo, a cycle raises ValueError or RecursionError, and CPython raises KeyError from the 48th frozenset.
 _PICKLING_ERRORS = (pickle.PicklingError, AttributeError, KeyError, TypeError, ValueError, RecursionError)
+_PICKLING_METHODS = (
+    *("__new__", "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__", "__getnewargs__", "__getnewargs_ex__"),
+    *("__getattribute__", "__getattr__"),
+)
+_MAX_DEPTH = 20  # A deeper value may have a cycle.
+_MIN_PACKED_COUNT = 8
+
+# Its arguments are the value, the remaining depth, and the IDs of the mutable objects in the enclosing instance.
+_Copier = Callable[[Any, int, set[int] | None], Any]
 
 
-class _RecordPickler(pickle.Pickler):
-    def reducer_override(self, value: Any) -> Any:
-        """Unpickling a Struct calls __post_init__ again, so its fields are restored afterwards."""
-        if isinstance(value, int | float | str | bytes) and inspect.isfunction(type(value).__new__):
-            return _reduce_scalar(value)
-        if not (isinstance(value, msgspec.Struct) and hasattr(value, "__post_init__")):
-            return NotImplemented
-        if type(value).__reduce__ is not msgspec.Struct.__reduce__:
-            return NotImplemented
-        return _restore_struct, (type(value), msgspec.structs.asdict(value))
-
-
-def _reduce_scalar(value: Any) -> Any:
-    reduction = value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
-    if type(value) in copyreg.dispatch_table or reduction[0] is not vars(copyreg)["__newobj__"]:
-        return NotImplemented
-    return _restore_scalar, (convert_subclass(value), *reduction[1]), *reduction[2:]
-
-
-def _restore_scalar(base_value: Any, scalar_type: Any, *arguments: Any) -> Any:
-    """Call __new__, which may return a shared instance, but discard its result if it has converted the value again."""
-    scalar = scalar_type.__new__(scalar_type, *arguments)
-    result = convert_subclass(scalar)
-    is_equal = result == base_value or (result != result and base_value != base_value)  # NaN
-    return scalar if is_equal else type(base_value).__new__(scalar_type, base_value)
-
-
-def _restore_struct(struct_type: type, fields: dict[str, Any]) -> Any:
-    """__post_init__ rebuilds the other attributes. They may refer to a field, so an unchanged one is not replaced."""
-    containers = {name: value.copy() for name, value in fields.items() if type(value) in (dict, list, set)}
-    struct = struct_type(**fields | containers)
-    for name, value in fields.items():
-        if not _is_unchanged(value, getattr(struct, name)):
-            msgspec.structs.force_setattr(struct, name, value)
-    return struct
-
-
-def _is_unchanged(original: Any, current: Any) -> bool:
-    try:
-        is_container = type(original) is type(current) and type(current) in (dict, list, set)
-        return original is current or (is_container and original == current)
-    except Exception:  # from any __eq__, as for a list of arrays
-        return False
+class _NeedsPickleError(Exception):
+    """The value has another type than those of _find_copier, a cycle, or two references to one object."""
 
 
 def copy_value(value: Any) -> Any:
-    """Return a copy that shares no mutable part with value."""
-    value_type = type(value)
-    if value_type is dict:
-        for element in value.values():  # for a few fields, a loop is faster than map
-            if type(element) not in SCALAR_TYPES:
-                break
-        else:
-            return value.copy()
-    return value if value_type in SCALAR_TYPES else pickle.loads(_pickle_value(value))
+    """Return a copy that shares no mutable object with value. Raise TypeError if it could not cross an exchange."""
+    try:
+        return _copy_nested(value, _MAX_DEPTH, None)
+    except _NeedsPickleError:
+        return pickle.loads(_pickle_value(value))
+
+
+def copy_result(value: Any) -> Any:
+    """Like copy_value, but the copy shares exceptions and the objects that pickle refuses, for a forward edge."""
+    try:
+        return _copy_nested(value, _MAX_DEPTH, None)
+    except _NeedsPickleError:
+        pickler = _SharingPickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
+        pickler.shared = []
+    with suppress(Exception):  # from any __reduce__ or __setstate__
+        pickler.dump(value)
+        unpickler = _SharingUnpickler(io.BytesIO(stream.getvalue()))
+        unpickler.shared = pickler.shared
+        return unpickler.load()
+    return value
 
 
 def pickle_records(records: list[Any]) -> bytes:
-    return _pickle_without_memo(records) or _pickle_value(list(map(copy_value, records)))
+    return _pickle_without_memo(_pack_instances(records)) or _pickle_value(list(map(copy_value, records)))
+
+
+def _copy_nested(value: Any, depth: int, seen_ids: set[int] | None) -> Any:
+    value_type: type = type(value)
+    if value_type in IMMUTABLE_TYPES:
+        return value
+    if not depth:
+        raise _NeedsPickleError
+    if value_type is not dict:
+        return _find_copier(value_type)(value, depth - 1, seen_ids)
+    if seen_ids is not None:
+        _add_id(value, seen_ids)
+    fields = value.copy()
+    for name, element in value.items():  # for a few fields, a loop is faster than map
+        if type(element) not in IMMUTABLE_TYPES:
+            fields[name] = _copy_nested(element, depth - 1, seen_ids)
+    return fields
+
+
+def _add_id(value: Any, seen_ids: set[int]) -> None:
+    if id(value) in seen_ids:
+        raise _NeedsPickleError
+    seen_ids.add(id(value))
+
+
+def _copy_collection(value: Any, depth: int, seen_ids: set[int] | None) -> Any:
+    if seen_ids is not None and type(value) is not tuple:
+        _add_id(value, seen_ids)
+    if IMMUTABLE_TYPES.issuperset(map(type, value)):
+        return type(value)(value)
+    return type(value)([_copy_nested(element, depth, seen_ids) for element in value])
+
+
+def _copy_dataclass(value: Any, depth: int, seen_ids: set[int] | None) -> Any:
+    instance, attributes = object.__new__(type(value)), value.__dict__
+    if seen_ids is not None or not IMMUTABLE_TYPES.issuperset(map(type, attributes.values())):
+        attributes = _copy_nested(attributes, depth, seen_ids or set())
+    instance.__dict__.update(attributes)
+    return instance
+
+
+def _copy_struct(value: Any, depth: int, seen_ids: set[int] | None) -> Any:
+    struct, fields = value.__copy__(), astuple(value)  # __copy__ does not call __post_init__
+    if seen_ids is not None:
+        _add_id(value, seen_ids)
+    if not IMMUTABLE_TYPES.issuperset(map(type, fields)):
+        seen_ids = seen_ids or set()
+        for name, field in zip(value.__struct_fields__, fields, strict=True):
+            force_setattr(struct, name, _copy_nested(field, depth, seen_ids))
+    return struct
+
+
+def _refuse_copy(value: Any, depth: int, seen_ids: set[int] | None) -> Any:
+    raise _NeedsPickleError
+
+
+@lru_cache(maxsize=1024)
+def _find_copier(value_type: Any) -> _Copier:
+    """Return a function whose result equals that of pickle, if there is one."""
+    if value_type in (list, tuple, set):
+        return _copy_collection
+    try:
+        pickle.dumps(value_type)
+    except _PICKLING_ERRORS:
+        return _refuse_copy
+    if issubclass(value_type, Enum):
+        return lambda value, *_: value
+    is_struct = issubclass(value_type, msgspec.Struct)
+    bases = [each for each in value_type.__mro__ if each not in msgspec.Struct.__mro__]
+    names = (*_PICKLING_METHODS, "__copy__" if is_struct else "__slots__")
+    if value_type in copyreg.dispatch_table or any(name in vars(each) for each in bases for name in names):
+        return _refuse_copy
+    if is_struct:
+        return _refuse_copy if value_type.__struct_config__.dict else _copy_struct
+    return _copy_dataclass if hasattr(value_type, "__dataclass_fields__") else _refuse_copy
+
+
+class _Call:
+    """Unpickles as the result of function."""
+
+    def __init__(self, function: Callable[..., Any], *arguments: Any) -> None:
+        self._reduction = function, arguments
+
+    def __reduce__(self) -> Any:
+        return self._reduction
+
+
+def _pack_instances(records: list[Any]) -> Any:
+    """Return a replacement for records of one plain class, whose pickle has the class and its field names once."""
+    if len(records) < _MIN_PACKED_COUNT:
+        return records
+    record_type: type = type(records[0])
+    copier = _find_copier(record_type)
+    if copier not in (_copy_struct, _copy_dataclass) or len(set(map(type, records))) > 1:
+        return records
+    if copier is _copy_struct:
+        return _Call(_unpack_structs, record_type, list(map(astuple, records)))
+    attributes: list[Any] = list(map(vars, records))
+    if len(names := set(map(tuple, attributes))) > 1:
+        return records
+    return _Call(_unpack_dataclasses, record_type, names.pop(), list(map(tuple, map(dict.values, attributes))))
+
+
+def _unpack_structs(struct_type: Any, rows: list[tuple[Any, ...]]) -> list[Any]:
+    names = struct_type.__struct_fields__
+    if not hasattr(struct_type, "__post_init__") and struct_type.__match_args__ == names:  # no keyword-only field
+        return [struct_type(*row) for row in rows]
+    structs = [allocate_struct(struct_type, 0) for _ in rows]
+    for name, column in zip(names, zip(*rows, strict=True), strict=True):
+        deque(map(force_setattr, structs, repeat(name), column), maxlen=0)
+    return structs
+
+
+def _unpack_dataclasses(instance_type: type, names: tuple[str, ...], rows: list[tuple[Any, ...]]) -> list[Any]:
+    instances: list[Any] = list(map(object.__new__, repeat(instance_type, len(rows))))
+    deque(map(dict.update, map(vars, instances), map(zip, repeat(names), rows)), maxlen=0)
+    return instances
+
+
+class RecordPickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, np.ma.MaskedArray) and value.hardmask:  # Its reduction omits hardmask.
+            return np.ma.MaskedArray.harden_mask, (value.view().soften_mask(),)
+        return reduce_instance(value)
+
+
+class _MemolessPickler(RecordPickler):
+    def reducer_override(self, value: Any) -> Any:
+        attributes = get_struct_attributes(value) if isinstance(value, msgspec.Struct) else None
+        if attributes and not IMMUTABLE_TYPES.issuperset(map(type, attributes.values())):
+            raise ValueError("an attribute may refer to the object of a field, which needs the memo")
+        return RecordPickler.reducer_override(self, value)
+
+
+class _Reference:
+    """Marks an index in shared. Unlike persistent_id, this costs no Python call for a built-in value."""
+
+
+class _SharingPickler(RecordPickler):
+    shared: list[Any]
+
+    def reducer_override(self, value: Any) -> Any:
+        if value is _Reference:
+            return NotImplemented
+        if type(value) is not object and not isinstance(value, type | FunctionType | BaseException | np.memmap):
+            with suppress(*_PICKLING_ERRORS):
+                if (reduction := super().reducer_override(value)) is not NotImplemented:
+                    return reduction
+                reduce_value = copyreg.dispatch_table.get(type(value))
+                reduction = reduce_value(value) if reduce_value else value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+                if not isinstance(reduction, str):  # which would name a global
+                    return reduction
+        self.shared.append(value)
+        return _Reference, (len(self.shared) - 1,)
+
+
+class _SharingUnpickler(pickle.Unpickler):
+    shared: list[Any]
+
+    def find_class(self, module: str, name: str) -> Any:
+        if (module, name) == (__name__, _Reference.__name__):
+            return self.shared.__getitem__
+        return super().find_class(module, name)
 
 
 def _pickle_value(value: Any) -> bytes:
+    if content := _pickle_without_memo(value):
+        return content
     try:
-        return _pickle_without_memo(value) or _dump_value(value, uses_memo=True)
+        RecordPickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL).dump(value)
     except _PICKLING_ERRORS as error:
         raise TypeError(f"cannot pass a record to the next operator: {error}") from error
+    return stream.getvalue()
 
 
 def _pickle_without_memo(value: Any) -> bytes | None:
+    pickler = _MemolessPickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
+    pickler.fast = True
     try:
-        return _dump_value(value, uses_memo=False)
+        pickler.dump(value)
     except _PICKLING_ERRORS:
         return None
-
-
-def _dump_value(value: Any, uses_memo: bool) -> bytes:
-    stream = io.BytesIO()
-    pickler = _RecordPickler(stream, pickle.HIGHEST_PROTOCOL)
-    pickler.fast = not uses_memo
-    pickler.dump(value)
     return stream.getvalue()

@@ -90,13 +90,14 @@ def test_assigned_cached_property_is_kept(load_module):
     assert [each.price for each in release_records(create_context(order))] == [90]
 
 
-@pytest.mark.parametrize("expression", ["[1]", "re.match('a', 'a')", "PLAN"])
 @pytest.mark.parametrize(
-    "definition", ["def __post_init__(self): self.derived = {}", "derived = functools.cached_property(lambda _: {})"]
+    "definition",
+    ["def __post_init__(self): self.derived = [1]"]
+    + [f"derived = functools.cached_property(lambda _: {each})" for each in ("[1]", "re.match('a', 'a')", "PLAN")],
 )
-def test_derived_attribute_of_a_struct_is_rebuilt(load_module, definition, expression):
+def test_derived_attribute_of_a_struct_is_released(load_module, definition):
     code = "import functools, re\nPLAN = object()\nclass Order(msgspec.Struct, dict=True):\n id: int\n "
-    order = load_module(code + definition.format(expression)).Order(7)
+    order = load_module(code + definition).Order(7)
     expected = repr(order.derived)
     (released,) = release_records(create_context(order))
     assert (released, repr(released.derived)) == (order, expected)
@@ -116,6 +117,12 @@ def test_stored_attribute_of_a_struct_is_restored(load_module):
     module = load_module("class Order(msgspec.Struct, dict=True):\n id: int\n def __post_init__(self): self.flags = []")
     (released,) = release_records(KeyContext("a", [(0, STRUCT_WITH_ATTRIBUTE)]))
     assert (released, released.flags) == (module.Order(7), ["large"])
+
+
+def test_attribute_that_release_0_5_omitted_is_rebuilt(load_module):
+    load_module("class Order(msgspec.Struct, dict=True):\n id: int\n def __post_init__(self): self.total = self.id")
+    (released,) = release_records(KeyContext("a", [(0, STRUCT_WITH_ATTRIBUTE)]))
+    assert released.total == 7
 
 
 def test_stored_attribute_is_omitted_if_the_struct_no_longer_has_a_dict(load_module):

@@ -1,6 +1,6 @@
 """Pickles the records of sort_by_time by field name, since a later version of the job may release them.
 
-Stored pickles name this module's functions create_instance, set_attributes and find_member, which must not move.
+Stored pickles name this module's functions create_instance, restore_instance, set_attributes and find_member.
 """
 
 import dataclasses
@@ -14,7 +14,9 @@ from typing import Any
 
 import msgspec
 
+from streamscale.records.instance_copies import allocate_struct, get_struct_attributes
 from streamscale.records.tagged_values import get_attributes
+from streamscale.records.value_copies import RecordPickler
 
 # A class's module, qualified name and fields, and the names of the module's other classes with those fields.
 _ClassDescription = tuple[str, str, tuple[str, ...], tuple[str, ...]]
@@ -28,21 +30,22 @@ _MOVED_MODULES = {
 }
 
 
-class _RecordPickler(pickle.Pickler):
+class _RecordPickler(RecordPickler):
     def reducer_override(self, value: Any) -> Any:
         value_type: type = type(value)
         if (description := _describe_class(value_type)) is None:
-            return NotImplemented
+            return super().reducer_override(value)
         if isinstance(value, Enum):
             return (find_member, (description, value.name)) if value.name in description[2] else NotImplemented
         if dataclasses.is_dataclass(value):
             # Attributes follow the instance, so that they can refer to it.
             attributes = (get_attributes(value) or {}) | getattr(value, "__dict__", {})
-            return create_instance, (description, {}), attributes, None, None, set_attributes
+            return restore_instance, (description, {}), attributes, None, None, set_attributes
         fields = {name: getattr(value, name) for name in description[2]}
-        if isinstance(value, msgspec.Struct):  # As in an exchange, __post_init__ rebuilds its undeclared attributes.
-            return create_instance, (description, fields)
-        return create_instance, (description, fields), getattr(value, "__dict__", None), None, None, set_attributes
+        if isinstance(value, msgspec.Struct):
+            attributes = get_struct_attributes(value)
+            return restore_instance, (description, fields), attributes or None, None, None, set_attributes
+        return restore_instance, (description, fields), getattr(value, "__dict__", None), None, None, set_attributes
 
 
 class _RecordUnpickler(pickle.Unpickler):
@@ -60,6 +63,15 @@ def decode_held_record(content: bytes) -> Any:
 
 
 def create_instance(description: _ClassDescription, fields: dict[str, Any]) -> Any:
+    """For pickles of release 0.5 and earlier, which omit the attributes that a Struct's __post_init__ sets."""
+    instance = restore_instance(description, fields)
+    if isinstance(instance, msgspec.Struct) and instance.__struct_config__.dict:
+        instance = type(instance)(**(values := msgspec.structs.asdict(instance)))
+        set_attributes(instance, values)
+    return instance
+
+
+def restore_instance(description: _ClassDescription, fields: dict[str, Any]) -> Any:
     record_class = _find_class(description)
     names = _list_field_names(record_class) or ()
     added, removed = set(names).difference(description[2]), set(description[2]).difference(names)
@@ -69,8 +81,9 @@ def create_instance(description: _ClassDescription, fields: dict[str, Any]) -> A
     values |= {name: _create_default(record_class, name, description) for name in added}
     if issubclass(record_class, tuple):
         return tuple.__new__(record_class, [values[name] for name in names])
-    instance = record_class(**values) if issubclass(record_class, msgspec.Struct) else object.__new__(record_class)
-    set_attributes(instance, values)  # A Struct's __post_init__ may have changed them.
+    is_struct = issubclass(record_class, msgspec.Struct)
+    instance = allocate_struct(record_class, 0) if is_struct else object.__new__(record_class)
+    set_attributes(instance, values)
     return instance
 
 
@@ -78,7 +91,7 @@ def set_attributes(instance: Any, attributes: dict[str, Any]) -> None:
     for name, value in attributes.items():
         if name in getattr(instance, "__struct_fields__", ()):
             msgspec.structs.force_setattr(instance, name, value)
-        elif isinstance(instance, msgspec.Struct):  # An earlier build stored it, and object.__setattr__ refuses it.
+        elif isinstance(instance, msgspec.Struct):  # object.__setattr__ refuses it.
             getattr(instance, "__dict__", {})[name] = value
         elif hasattr(instance, "__dict__") or hasattr(type(instance), name):  # unless its slot was removed
             object.__setattr__(instance, name, value)
