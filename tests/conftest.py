@@ -9,6 +9,7 @@ import uvloop
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.engine.event_time import series_times
 from streamscale.storage.factory import open_store
+from tests.support.kafka.cluster import KafkaCluster
 from tests.support.known_issues import read_known_issue_titles
 from tests.support.services import MinioServer, PostgresServer
 from tests.support.tiers import is_quick_test
@@ -121,6 +122,13 @@ def postgres_server():
 def postgres_dsn(postgres_server):
     """An empty database."""
     return postgres_server.create_database()
+
+
+@pytest.fixture(scope="module")
+def kafka(tmp_path_factory):
+    """One broker. A test that injects faults starts a KafkaCluster of its own."""
+    with KafkaCluster(tmp_path_factory.mktemp("kafka"), is_secure=True) as cluster:
+        yield cluster
 
 
 @pytest.fixture

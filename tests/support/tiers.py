@@ -5,9 +5,9 @@ from functools import cache
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
-_SERVER_FIXTURES = {"etcd_cluster", "minio_server", "postgres_server"}
+_SERVER_FIXTURES = {"etcd_cluster", "kafka", "minio_server", "postgres_server"}
 _SERVER_MODULE = re.compile(
-    r"tests\.support\.(cluster|black_box|services|flink|kubernetes)|.*\.local_etcd|.*\.scenario\.bench|playwright"
+    r"tests\.support\.(cluster|black_box|services|flink|kafka|kubernetes)|.*\.local_etcd|.*\.scenario\.bench|playwright"
 )
 _SLOW_DIRECTORIES = {"benchmarks", "expectations", "known_issues"}
 

@@ -14,7 +14,8 @@ from pathlib import Path
 
 ATTEMPT_COUNT = 3
 RETRY_DELAY_S = 20
-CONDA_DIRECTORY = Path(__file__).resolve().parents[2] / ".tools" / "conda"
+TOOLS_DIRECTORY = Path(__file__).resolve().parents[2] / ".tools"
+CONDA_DIRECTORY = TOOLS_DIRECTORY / "conda"
 # Program -> the package that provides it.
 CONDA_PACKAGES = {
     "etcd": "etcd",
@@ -24,6 +25,7 @@ CONDA_PACKAGES = {
     "helm": "kubernetes-helm",
     "initdb": "postgresql",
     "javac": "openjdk=17",
+    "mvn": "maven",
 }
 APT_PACKAGES = {"chromium": "chromium", "promtool": "prometheus"}
 if os.geteuid() == 0 and shutil.which("apt-get"):
@@ -80,16 +82,16 @@ def install_missing_programs():
             install_apt_package(package)
 
 
-def install_with_retries():
-    """apt-get fails at the first HTTP 503, and while another process holds its lock."""
+def install_with_retries(install):
+    """A package manager can fail at the first HTTP 503, and while another process holds its lock."""
     for _ in range(ATTEMPT_COUNT - 1):
         try:
-            return install_missing_programs()
+            return install()
         except subprocess.CalledProcessError as error:
             print(f"{error} Retrying in {RETRY_DELAY_S} s.", flush=True)
             time.sleep(RETRY_DELAY_S)
-    return install_missing_programs()
+    return install()
 
 
 if __name__ == "__main__":
-    install_with_retries()
+    install_with_retries(install_missing_programs)
