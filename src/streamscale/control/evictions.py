@@ -1,4 +1,4 @@
-"""Proposes moves off nodes that are lost, draining, slow or out of disk."""
+"""Proposes moves off nodes that are lost, draining, slow, or out of disk or memory."""
 
 from collections.abc import Collection, Mapping
 
@@ -11,6 +11,8 @@ from streamscale.graph.fitting import DISK_FILL_LIMIT, DISK_OVERLOAD_LIMIT
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, LedgerNode
 
 MAX_REPLACED_NODE_FRACTION = 0.05  # of the nodes, that are given up as slow at one time
+# Of a node's memory. Reservations have a margin, so its agent kills no worker before they exceed this.
+MEMORY_OVERLOAD_LIMIT = 1.05
 
 
 class SlowNodeObserver:
@@ -63,6 +65,8 @@ def evict_jobs(cycle: Cycle, terminating_node_ids: Collection[str]) -> None:
             _drain_node(cycle, node, node.node_id in terminating_node_ids)
         elif node.total.state_bytes > node.capacity.disk_bytes * DISK_OVERLOAD_LIMIT:
             _evict_excess_state(cycle, node)
+        elif node.total.memory_bytes > node.capacity.memory_bytes * MEMORY_OVERLOAD_LIMIT:
+            _evict_excess_workers(cycle, node)
 
 
 def _drain_node(cycle: Cycle, node: LedgerNode, is_terminating: bool) -> None:
@@ -96,6 +100,27 @@ def _evict_excess_state(cycle: Cycle, node: LedgerNode) -> None:
         job = cycle.jobs[name]
         if _require_move(cycle, Move(job, "drain", reason, job.demand, (), {slot}, job.overload_limit)):
             return
+
+
+def _evict_excess_workers(cycle: Cycle, node: LedgerNode) -> None:
+    """Move workers, the largest first, off a node whose workers have grown, until the others fit its memory."""
+    staying = {name: each for name, each in node.footprints.items() if each.final_worker_count}
+    sizes = {name: each.memory_bytes // each.worker_count for name, each in staying.items()}
+    worker_count = sum(each.final_worker_count for each in staying.values())
+    excess_bytes = sum(sizes[name] * each.final_worker_count for name, each in staying.items())
+    excess_bytes -= node.capacity.memory_bytes
+    reason = f"The workers of node {node.node_id} need more than its memory."
+    for name in sorted(sizes, key=lambda name: (-sizes[name], name)):
+        if excess_bytes <= 0 or worker_count < 2:
+            return
+        job = cycle.jobs[name]
+        slots = [slot for each in job.current.placement.values() for slot in each if slot.node_id == node.node_id]
+        if slots and cycle.is_movable(job, is_drain=True):
+            excluded_ids = {node.node_id} if len(set(slots)) == 1 else set()
+            move = Move(job, "drain", reason, job.demand, excluded_ids, {max(slots)}, job.overload_limit)
+            if not _require_move(cycle, move):
+                return
+            excess_bytes, worker_count = excess_bytes - sizes[name], worker_count - 1
 
 
 def _require_move(cycle: Cycle, move: Move) -> bool:

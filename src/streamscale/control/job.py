@@ -26,6 +26,7 @@ from streamscale.scheduler.demand import (
     WeightedPlacement,
     get_footprints,
     get_total_slots,
+    get_worker_memory_bytes,
     resize_demand,
 )
 from streamscale.scheduler.levelling import SMALL_STATE_BYTES
@@ -34,13 +35,18 @@ from streamscale.scheduler.shares import LOAD_TOLERANCE
 
 # Reserved for an unmeasured job whose groups all start with one subtask. Other jobs get a slot per subtask.
 SMALL_JOB_SLOTS = 0.2
+# Few jobs of a large fleet can be that large. There, new jobs reserve an equal part of FLEET_SLOTS, or the minimum.
+FLEET_SLOTS = 4.0
+MIN_SMALL_JOB_SLOTS = 0.01
 
 
 class ManagedJob:
     """Only its own methods write its fields."""
 
-    def __init__(self, view: JobView, environment: Environment, saved_state: bytes | None) -> None:
+    def __init__(self, view: JobView, environment: Environment, saved_state: bytes | None, job_count: int = 1) -> None:
+        """job_count is the number of jobs in the cluster, this one included."""
         self.view = view
+        self._unmeasured_slots = max(MIN_SMALL_JOB_SLOTS, min(SMALL_JOB_SLOTS, FLEET_SLOTS / job_count))
         self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
         self.autoscaler.update_job_version(view.version)
         self.work = WorkComparison(view.graph)
@@ -172,8 +178,10 @@ class ManagedJob:
             self._retry_at_s = now_s + compute_backoff_s(self._failure_count, 1.0, MAX_RETRY_INTERVAL_S)
         if not view.placement:
             self.demand = self._estimate_demand()
+        has_new_memory = view.worker_memory_bytes not in (0, get_worker_memory_bytes(self.demand))
+        self.demand = self._apply_worker_memory(self.demand)
         if all(getattr(view, name) == getattr(previous, name) for name in ("placement", "shares", "pending_placement")):
-            return False
+            return has_new_memory
         self.is_decision_current = False
         if self.later_steps and view.placement != self.later_steps[0].placement and not view.pending_placement:
             self.later_steps = []
@@ -243,6 +251,7 @@ class ManagedJob:
                 group.state_bytes,
                 self._is_divisible(name, metrics),
                 self.hot_subtasks.hot_shares.get(name, ()),
+                previous.worker_memory_bytes,
             )
             if not _are_slots_close(slots, group.get_current_slots()):
                 self._measured_slots[name] = group.get_current_slots()
@@ -300,6 +309,12 @@ class ManagedJob:
             demand.reserved_slots * self.target_utilization, key_group_slots, count / demand.parallelism
         )
 
+    def _apply_worker_memory(self, demand: JobDemand) -> JobDemand:
+        size_bytes = self.view.worker_memory_bytes
+        if size_bytes in (0, get_worker_memory_bytes(demand)):
+            return demand
+        return {name: msgspec.structs.replace(each, worker_memory_bytes=size_bytes) for name, each in demand.items()}
+
     def _estimate_demand(self) -> JobDemand:
         """Return the demand before a measurement. Without a placement, it is within the bounds and holds the state."""
         view = self.view
@@ -316,10 +331,14 @@ class ManagedJob:
                     count_subtasks_for_key_groups(np.array(view.large_key_group_bytes.get(name, ())), disk_bytes),
                 )
                 parallelism[name] = min(max(count or minimum, minimum, fitting_count), maximum)
-        subtask_slots = 1.0 if max(parallelism.values()) > 1 else SMALL_JOB_SLOTS / len(parallelism)
+        subtask_slots = 1.0 if max(parallelism.values()) > 1 else self._unmeasured_slots / len(parallelism)
+        memory_bytes = view.worker_memory_bytes or get_worker_memory_bytes(known)
         return {
             name: GroupDemand(
-                count, known[name].reserved_slots if name in known else count * subtask_slots, state_bytes.get(name, 0)
+                count,
+                known[name].reserved_slots if name in known else count * subtask_slots,
+                state_bytes.get(name, 0),
+                worker_memory_bytes=memory_bytes,
             )
             for name, count in parallelism.items()
         }

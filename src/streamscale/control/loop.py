@@ -183,10 +183,10 @@ class ControlLoop:
 
     def _create_job(self, view: JobView, saved_state: bytes | None) -> ManagedJob:
         """A saved state can be learned again, so one that cannot be loaded is reported and ignored."""
-        environment = self._build_environment(view)
+        environment, job_count = self._build_environment(view), len(self.jobs) + 1
         with isolate_errors(view.name, self._plan.errors):
-            return ManagedJob(view, environment, saved_state)
-        return ManagedJob(view, environment, None)
+            return ManagedJob(view, environment, saved_state, job_count)
+        return ManagedJob(view, environment, None, job_count)
 
     def _build_environment(self, view: JobView) -> Environment:
         """State must fit the smallest disk that holds any of it, or that of the next node if the job is not placed."""

@@ -150,7 +150,9 @@ def _get_requested_move(job: ManagedJob, allow_catch_up: bool) -> Move | None:
             demand[name] = GroupDemand(count, steady_slots, group.state_bytes, current.is_divisible)
         else:
             demand[name] = GroupDemand(group.parallelism, group.reserved_slots, group.state_bytes, current.is_divisible)
-        demand[name] = msgspec.structs.replace(demand[name], hot_shares=current.hot_shares)
+        demand[name] = msgspec.structs.replace(
+            demand[name], hot_shares=current.hot_shares, worker_memory_bytes=current.worker_memory_bytes
+        )
     # steady_parallelism is not damped, so a difference that would be no overload is left alone.
     if is_reclaimed and all(
         math.isclose(demand[name].parallelism, count, rel_tol=job.overload_limit - 1)

@@ -54,5 +54,6 @@ class JobView(msgspec.Struct, frozen=True):
     shares: Shares = {}  # of placement
     pending_shares: Shares = {}  # of pending_placement
     version: int = 0  # of the job's code
+    worker_memory_bytes: int = 0  # see JobSummary
     large_key_group_bytes: dict[str, list[int]] = {}  # see JobSummary
     is_failing: bool = False  # True while it is stalled or failing: only a drain or new bounds move it, by a restart

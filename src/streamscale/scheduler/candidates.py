@@ -17,6 +17,7 @@ from streamscale.scheduler.demand import (
     WeightedPlacement,
     get_footprints,
     get_total_slots,
+    get_worker_memory_bytes,
     get_worker_slots,
     move_hot_shares,
 )
@@ -271,10 +272,11 @@ class _Search:
 
     def _get_free_resources(self, node: LedgerNode) -> NodeResources:
         resident = self._resident.get(node.node_id) or Footprint()
+        free_worker_count = node.count_free_workers(get_worker_memory_bytes(self._demand))
         return NodeResources(
             node.capacity.slot_count,
             node.final_free_slots,
-            (node.free_worker_count - resident.worker_count) * WORKER_MEMORY_BYTES,
+            (free_worker_count - resident.worker_count) * WORKER_MEMORY_BYTES,
             node.free_bytes - resident.state_bytes,
             self._get_speed(node),
         )

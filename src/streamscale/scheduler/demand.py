@@ -8,7 +8,7 @@ import msgspec
 
 from streamscale.graph.assignment import Placement, Shares, Slot, get_slot_shares
 
-WORKER_MEMORY_BYTES = 64 * 2**20
+WORKER_MEMORY_BYTES = 64 * 2**20  # reserved for a worker until its job is measured
 # The part of a subtask's load that a smaller share does not lower: its tasks and messages in every epoch.
 FIXED_LOAD_FRACTION = 0.08
 ROUNDING_TOLERANCE = 1e-6  # of a sum of slots
@@ -48,6 +48,7 @@ class GroupDemand(msgspec.Struct, frozen=True):
     state_bytes: int = 0
     is_divisible: bool = True  # False if a key group is too large for its subtasks to get chosen shares
     hot_shares: HotShares = ()
+    worker_memory_bytes: int = WORKER_MEMORY_BYTES  # of each worker of the job, whichever groups it runs
 
     @property
     def subtask_slots(self) -> float:
@@ -76,10 +77,15 @@ class Footprint(msgspec.Struct):
     # The values after the rescale in flight has completed.
     final_slots: float = 0.0
     final_worker_count: int = 0
+    memory_bytes: int = 0  # of worker_count workers
 
 
 def get_total_slots(demand: JobDemand) -> float:
     return sum(group.subtask_slots * group.parallelism for group in demand.values())
+
+
+def get_worker_memory_bytes(demand: JobDemand) -> int:
+    return max([group.worker_memory_bytes for group in demand.values()], default=WORKER_MEMORY_BYTES)
 
 
 def resize_demand(demand: JobDemand, placement: Placement) -> JobDemand:
@@ -160,7 +166,7 @@ def get_footprints(
         speed = speeds.get(node_id := slots.pop().node_id, 1.0)
         total_slots = sum([min(1.0, min(group.reserved_slots, group.parallelism) / speed) for group in demand.values()])
         total_bytes = sum([group.state_bytes for group in demand.values()])
-        return {node_id: Footprint(total_slots, total_bytes, 1, total_slots, 1)}
+        return {node_id: Footprint(total_slots, total_bytes, 1, total_slots, 1, get_worker_memory_bytes(demand))}
     footprints: dict[str, Footprint] = defaultdict(Footprint)
     target_workers = get_worker_slots(target, demand, speeds)
     current_workers = target_workers if target is current else get_worker_slots(current, demand, speeds)
@@ -177,4 +183,7 @@ def get_footprints(
     state_bytes = {name: group.state_bytes for name, group in demand.items()}
     for node_id, node_bytes in get_transit_bytes(current, target, state_bytes).items():
         footprints[node_id].state_bytes = node_bytes
+    worker_bytes = get_worker_memory_bytes(demand)
+    for footprint in footprints.values():
+        footprint.memory_bytes = footprint.worker_count * worker_bytes
     return footprints

@@ -66,19 +66,21 @@ class LedgerNode:
         return int(self.capacity.disk_bytes * DISK_FILL_LIMIT) - self.total.state_bytes
 
     @property
-    def free_worker_count(self) -> int:
-        return max(1, self.capacity.memory_bytes // WORKER_MEMORY_BYTES) - self.total.worker_count
-
-    @property
     def is_in_use(self) -> bool:
         """Whether the node has a worker once the rescales in flight have completed."""
         return self.total.final_worker_count > 0
+
+    def count_free_workers(self, worker_memory_bytes: int = WORKER_MEMORY_BYTES) -> int:
+        """Return how many more workers of that size fit. An empty node takes one of any size."""
+        count = (self.capacity.memory_bytes - self.total.memory_bytes) // worker_memory_bytes
+        return count if self.total.worker_count else max(1, count)
 
     def add_footprint(self, footprint: Footprint, sign: int) -> None:
         total = self.total
         total.reserved_slots += sign * footprint.reserved_slots
         total.state_bytes += sign * footprint.state_bytes
         total.worker_count += sign * footprint.worker_count
+        total.memory_bytes += sign * footprint.memory_bytes
         total.final_slots += sign * footprint.final_slots
         total.final_worker_count += sign * footprint.final_worker_count
         if not total.worker_count:
@@ -160,7 +162,7 @@ class Ledger:
             if key := self._index_keys.pop(node_id, None):
                 index = self._indexes[key.is_ready]
                 del index[bisect.bisect_left(index, key)]
-            if (node := self.nodes.get(node_id)) and node.accepts_subtasks and node.free_worker_count > 0:
+            if (node := self.nodes.get(node_id)) and node.accepts_subtasks and node.count_free_workers() > 0:
                 self._index_keys[node_id] = _IndexKey(node.free_slots, node.sequence_number, node_id, node.is_ready)
                 bisect.insort(self._indexes[node.is_ready], self._index_keys[node_id])
         self._changed_node_ids.clear()

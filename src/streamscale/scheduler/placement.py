@@ -7,7 +7,7 @@ import msgspec
 
 from streamscale.graph.assignment import Placement, Slot
 from streamscale.graph.fitting import assign_to_smallest_subtasks
-from streamscale.scheduler.demand import ROUNDING_TOLERANCE, JobDemand, get_total_slots
+from streamscale.scheduler.demand import ROUNDING_TOLERANCE, JobDemand, get_total_slots, get_worker_memory_bytes
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 
 
@@ -41,8 +41,10 @@ def place_job(
     total_slots = get_total_slots(demand)
     if total_slots <= 1 and all(group.parallelism == 1 for group in demand.values()):
         state_bytes = sum(group.state_bytes for group in demand.values())
+        memory_bytes = get_worker_memory_bytes(demand)
         for node in nodes.iterate_best_fit(ledger, total_slots):
-            if _has_capacity(node, _scale_slots(node, total_slots), state_bytes):
+            has_memory = node.count_free_workers(memory_bytes) > 0
+            if has_memory and _has_capacity(node, _scale_slots(node, total_slots), state_bytes):
                 return dict.fromkeys(demand, (Slot(node.node_id, 0),))
             if not node.footprints and state_bytes > node.free_bytes:
                 break
@@ -93,8 +95,8 @@ def _fill_node(
         return False, missing_count, group.subtask_slots
 
     worker_slots: dict[Slot, float] = {}
-    state_bytes, max_worker_count = 0, min(node.capacity.slot_count, node.free_worker_count)
-    names, large_bytes = [name for name in demand if missing[name]], 0
+    max_worker_count = min(node.capacity.slot_count, max(0, node.count_free_workers(get_worker_memory_bytes(demand))))
+    names, state_bytes, large_bytes = [name for name in demand if missing[name]], 0, 0
     while names:
         name = max(names, key=get_priority)
         group, used_slots = demand[name], list(itertools.islice(reversed(slots[name].values()), max_worker_count))
