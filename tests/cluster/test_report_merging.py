@@ -10,7 +10,7 @@ def build_report(*values):
         attempt=1,
         epoch=1,
         work_s=max(values),
-        origins={"events": OriginReport(max(values), max(values), sum(values), sum(values), max(values))},
+        origins={"events": OriginReport(*2 * [max(values)], *2 * [sum(values)], max(values), 0, max(values))},
         due_ranges={"count": [DueRange(5, 5, sum(values))]},
         in_band_watermarks={"count": EpochWatermark(current=Watermark(max(values)))},
         total_records_read=sum(values),
@@ -61,3 +61,15 @@ def test_work_is_that_of_the_worker_with_the_most_sustained_work():
         merge_work(0.1, 0.2, 0.1)
     assert merge_work(0.4, 0.2, 0.1) == 0.2
     assert [merge_work(0.1, 0.2, 2.0) for _ in range(2)] == [0.2, 2.0]
+
+
+def test_typical_work_is_the_median_unless_a_sender_keeps_having_far_more():
+    merger = ReportMerger()
+
+    def merge_work(*times_s):
+        reports = [EpochDone(1, 1, origins={"events": OriginReport(work_s)}) for work_s in times_s]
+        return merger.merge_reports(dict(enumerate(reports))).origins["events"].typical_work_s
+
+    assert {merge_work(0.1, 0.3, 0.1) for _ in range(20)} == {0.1}
+    assert merge_work(0.1, 0.8, 0.1) == 0.1
+    assert [merge_work(0.1, 0.8, 0.1) for _ in range(10)][-1] == 0.2

@@ -1,5 +1,6 @@
 """Merges an epoch's EpochDone events: an agent those of its workers, and a coordinator those of its nodes."""
 
+import statistics
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from typing import Generic, TypeVar
@@ -9,6 +10,8 @@ import msgspec
 from streamscale.protocol.worker import DueRange, EpochDone, KeyGroupLoad, OriginReport, SourceTime
 
 _LOAD_DECAY = 0.9  # per epoch
+# A sender that keeps having more than this multiple of the median work raises OriginReport.typical_work_s.
+_MAX_STRAGGLER_FACTOR = 4.0
 
 Sender = TypeVar("Sender", int, str)  # a slot index or a node ID
 Load = TypeVar("Load", int, float)
@@ -44,13 +47,17 @@ class ReportMerger(Generic[Sender]):
         return total
 
     def _merge_origin(self, name: str, parts: Mapping[Sender, OriginReport]) -> OriginReport:
+        times_s, recent_times_s = {sender: each.work_s for sender, each in parts.items()}, self._recent_work_s[name]
+        work_s, recent_s = _select_load(times_s, recent_times_s), recent_times_s.values()
+        is_far_slower = max(recent_s) > _MAX_STRAGGLER_FACTOR * statistics.median_high(recent_s)
         return OriginReport(
-            _select_load({sender: each.work_s for sender, each in parts.items()}, self._recent_work_s[name]),
+            work_s,
             _select_load({sender: each.record_count for sender, each in parts.items()}, self._recent_records[name]),
             sum([each.total_count for each in parts.values()]),
             sum([each.backlog_count for each in parts.values()]),
             max([each.search_s for each in parts.values()]),
             max([each.memory_load for each in parts.values()]),
+            max(statistics.median_high(times_s.values()), is_far_slower * work_s / _MAX_STRAGGLER_FACTOR),
         )
 
 

@@ -205,6 +205,7 @@ class OriginReport(msgspec.Struct, array_like=True, gc=False):
     backlog_count: int = 0  # left unread, or due and not fired
     search_s: float = 0.0  # spent on finding what is due, however much fires; work_s excludes it
     memory_load: float = 0.0  # the largest batch derived from its records, relative to MemoryBudget.epoch_bytes
+    typical_work_s: float = 0.0  # after a merge: work_s without the senders that straggle
 
 
 class DueRange(msgspec.Struct, array_like=True, gc=False):

@@ -54,6 +54,9 @@ _MAX_UNDURABLE_CHECKPOINT_COUNT = 8
 _MAX_DOWNLOAD_WAIT_S = 0.5
 # Until it has caught up, a retry commits after this many epochs, so that the next starts near the records that fail.
 _RETRY_CHECKPOINT_EPOCH_COUNT = 8
+# The window is full-size until the busiest worker has this multiple of the work that epochs are sized for.
+_TOLERATED_STRAGGLER_FACTOR = 1.5
+_STRAGGLER_DECAY = 0.9  # per epoch
 _TIME_TOLERANCE_S = 1e-4
 
 
@@ -77,6 +80,9 @@ class _Parameters(NamedTuple):
     has_even_checkpoints: bool
     # Whether sources share the capacity in proportion to their backlogs: see StartEpoch.max_unread_count.
     has_proportional_limits: bool
+    # Whether epochs are sized for the median node. Some node always stalls or is slow, and shrinking epochs for it
+    # leaves mostly their fixed cost. A straggler shrinks the window instead. See journal/straggler-pacing.md.
+    ignores_stragglers: bool
 
 
 _NARROW = _Parameters(
@@ -88,6 +94,7 @@ _NARROW = _Parameters(
     scale_down_tolerance=1.5,
     has_even_checkpoints=False,
     has_proportional_limits=False,
+    ignores_stragglers=False,
 )
 # Two stages between many workers. With fewer epochs in flight, each waits for the slowest.
 # See journal/bugs/source-run-ahead.md.
@@ -102,6 +109,7 @@ _WIDE = _Parameters(
     scale_down_tolerance=1.0,
     has_even_checkpoints=True,
     has_proportional_limits=True,
+    ignores_stragglers=True,
 )
 
 
@@ -128,6 +136,8 @@ class EpochPacer:
         self._next_checkpoint_s = self._last_checkpoint_s = 0.0
         self._utilization = 0.0  # of the busiest worker
         self._queued_work_s = 0.0  # an estimate for the busiest worker
+        # Decayed sums of the origins' work: in the busiest worker, and that for which epochs are sized.
+        self._busiest_work_s = self._sized_work_s = 0.0
         self._is_near_record_limit = False  # the latest completed epoch read over half of what bounds allows
         self._is_first_epoch = True
         self._ramp_factors: tuple[float, ...] = ()
@@ -195,6 +205,8 @@ class EpochPacer:
         max_epoch_count = self._get_max_epoch_count()
         running_checkpoint_count = int(max_epoch_count * self.epoch_length_s / self._get_interval_s() + 1e-9)
         max_checkpoint_count = _MAX_UNDURABLE_CHECKPOINT_COUNT + running_checkpoint_count
+        if self._busiest_work_s > (tolerated_s := _TOLERATED_STRAGGLER_FACTOR * self._sized_work_s):
+            max_epoch_count = max(self._depth, round(max_epoch_count * tolerated_s / self._busiest_work_s))
         return running_epoch_count < max_epoch_count and uncommitted_checkpoint_count < max_checkpoint_count
 
     def get_next_start_s(self, running_epoch_count: int) -> float:
@@ -279,11 +291,16 @@ class EpochPacer:
         for removed_origin in self._costs.keys() - origins.keys():
             del self._costs[removed_origin]
         self._restore_limits.clear()
+        self._busiest_work_s *= _STRAGGLER_DECAY
+        self._sized_work_s *= _STRAGGLER_DECAY
         for name, origin in origins.items():
             # A firing is not limited in each worker, but by a watermark for all of them.
             record_count = origin.record_count if name in self._reader_counts else origin.total_count
             reader_count = self._reader_counts.get(name, 1)
-            self._costs[name].record_epoch(record_count, reader_count, origin.work_s, origin.backlog_count > 0)
+            sized_work_s = (self._parameters.ignores_stragglers and origin.typical_work_s) or origin.work_s
+            self._busiest_work_s += origin.work_s
+            self._sized_work_s += sized_work_s
+            self._costs[name].record_epoch(record_count, reader_count, sized_work_s, origin.backlog_count > 0)
             self._costs[name].search_s = origin.search_s
             if total.download_wait_s and record_count:
                 self._restore_limits[name] = record_count * reader_count * _MAX_DOWNLOAD_WAIT_S / total.download_wait_s
