@@ -5,46 +5,93 @@ does not know go to the controller, the agent, benchmarks.sampled_bench or bench
 """
 
 import argparse
+import asyncio
 import hashlib
 import json
 import os
 import shutil
 import signal
+import socket
 import sys
 import time
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 import psutil
 import uvloop
+from obstore.exceptions import BaseError
+from obstore.store import S3Store
 
+from benchmarks.store_sharding import build_sharding_environment
 from benchmarks.summary_log import append_summary
 from streamscale.cluster.config import DEFAULT_API_PORT
 from streamscale.cluster.controller.subscriptions import follow_summaries
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.metadata.local_etcd import ETCD_ENVIRONMENT
+from streamscale.cluster.records import NODE_PREFIX
 from streamscale.cluster.server_process import ServerProcess
 from streamscale.scenario.bench.throttling import Throttle
 from streamscale.transport.credentials import load_credentials
 
 STREAMSCALE_COMMAND = [sys.executable, "-m", "streamscale"]
 COORDINATOR_COUNT = 2
+BUCKET = "checkpoints"
+POLL_INTERVAL_S = 1.0
+
+
+def get_store_weights(arguments):
+    """Return each store server's share of the bundles, by its endpoint."""
+    weights = {}
+    for text in arguments.store_hosts:
+        address, _, weight = text.partition(",")
+        weights[f"http://{address}" + ("" if ":" in address else f":{arguments.base_port + 3}")] = int(weight or 1)
+    return weights
+
+
+def wait_for_stores(arguments):
+    for endpoint in get_store_weights(arguments):
+        store = S3Store(BUCKET, endpoint=endpoint, client_options={"allow_http": True}, retry_config={"max_retries": 0})
+        while True:
+            with suppress(BaseError, FileNotFoundError):
+                store.list_with_delimiter()
+                break
+            print(f"Waiting for the store at {endpoint}", file=sys.stderr, flush=True)
+            time.sleep(POLL_INTERVAL_S)
+
+
+def wait_for_controller(arguments):
+    while True:
+        with suppress(OSError), socket.create_connection((arguments.control_host, arguments.base_port), timeout=5):
+            return
+        time.sleep(POLL_INTERVAL_S)
+
+
+async def wait_for_agents(agent_ids, credentials):
+    metadata = open_metadata_store(os.environ["STREAMSCALE_METADATA"], credentials)
+    while True:
+        registered_ids = {entry.key.removeprefix(NODE_PREFIX) for entry in await metadata.list_entries(NODE_PREFIX)}
+        if not (missing_ids := [each for each in agent_ids if each not in registered_ids]):
+            return await metadata.close()
+        print(f"Waiting for {len(missing_ids)} agents:", *missing_ids[:10], file=sys.stderr, flush=True)
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 def build_environment(arguments, credentials):
-    endpoints = [f"http://{host}:{arguments.base_port + 3}" for host in arguments.store_hosts]
-    search_paths = [str(Path(__file__).resolve().with_name("store_sharding")), os.environ.get("PYTHONPATH")]
-    sharding = {"STORE_ENDPOINTS": " ".join(endpoints), "PYTHONPATH": os.pathsep.join(filter(None, search_paths))}
+    endpoints = get_store_weights(arguments)
+    sharding = build_sharding_environment(endpoints)
     # The client of each server would load the system's certificate authorities, in every new worker.
     sharding |= {"SSL_CERT_FILE": credentials.tls.ca_file, "SSL_CERT_DIR": ""}
     return {
         "STREAMSCALE_CONTROLLER": f"https://{arguments.control_host}:{arguments.base_port}",
         "STREAMSCALE_METADATA": f"etcds://{arguments.control_host}:{arguments.base_port + 1}",
-        "STREAMSCALE_STORE": "s3://checkpoints/streamscale",
+        "STREAMSCALE_STORE": f"s3://{BUCKET}/streamscale",
         "STREAMSCALE_CREDENTIALS": str(arguments.credentials.resolve()),
         "STREAMSCALE_BIND_HOST": arguments.bind_host or arguments.host,
         "STREAMSCALE_ADVERTISE_HOST": arguments.host,
-        "AWS_ENDPOINT_URL": endpoints[0],
+        "AWS_ENDPOINT_URL": next(iter(endpoints)),
+        # Like the --no-compat of MinIO, it saves a hash of each upload that S3 would compute on its own machines.
+        "AWS_UNSIGNED_PAYLOAD": "true",
         "AWS_ACCESS_KEY_ID": "streamscale",
         "AWS_SECRET_ACCESS_KEY": hashlib.sha256(credentials.token.encode()).hexdigest()[:32],
         "AWS_REGION": "us-east-1",
@@ -53,7 +100,7 @@ def build_environment(arguments, credentials):
 
 
 def run_store(arguments, _credentials, _role_arguments):
-    address = f"{os.environ['STREAMSCALE_BIND_HOST']}:{arguments.base_port + 3}"
+    address = f"{os.environ['STREAMSCALE_BIND_HOST']}:{arguments.store_port or arguments.base_port + 3}"
     os.environ.update(
         MINIO_ROOT_USER=os.environ["AWS_ACCESS_KEY_ID"],
         MINIO_ROOT_PASSWORD=os.environ["AWS_SECRET_ACCESS_KEY"],
@@ -62,11 +109,12 @@ def run_store(arguments, _credentials, _role_arguments):
         MINIO_CALLHOME_ENABLE="off",
     )
     directory = arguments.directory / "minio"
-    server = ServerProcess(["minio", "server", f"--address={address}", directory], arguments.directory / "minio.log")
+    command = ["minio", "--no-compat", "server", f"--address={address}", directory]
+    server = ServerProcess(command, arguments.directory / "minio.log")
     while not (directory / ".minio.sys" / "format.json").exists():
         server.verify_running()
         time.sleep(0.1)
-    (directory / "checkpoints").mkdir(exist_ok=True)
+    (directory / BUCKET).mkdir(exist_ok=True)
     # MinIO frees deleted objects more slowly than a wide job writes new ones.
     while server.is_running():
         time.sleep(1)
@@ -75,6 +123,7 @@ def run_store(arguments, _credentials, _role_arguments):
 
 
 def run_control_plane(arguments, credentials, role_arguments):
+    wait_for_stores(arguments)
     client_port, peer_url = arguments.base_port + 1, f"http://127.0.0.1:{arguments.base_port + 2}"
     commands = {
         "etcd": [
@@ -137,6 +186,7 @@ async def print_summaries(credentials, coordinators, directory):
 
 def run_agent(arguments, _credentials, role_arguments):
     (arguments.directory / "process-group").write_text(str(os.getpgrp()))
+    wait_for_controller(arguments)
     os.execv(sys.executable, [*STREAMSCALE_COMMAND, "agent", "--data-directory", arguments.directory, *role_arguments])
 
 
@@ -150,7 +200,9 @@ def run_throttle(arguments, _credentials, role_arguments):
     throttle.stop()
 
 
-def run_client(module_arguments, arguments, _credentials, role_arguments):
+def run_client(module_arguments, arguments, credentials, role_arguments):
+    wait_for_controller(arguments)
+    uvloop.run(wait_for_agents(arguments.agent_ids, credentials))
     names = ("controller", "metadata", "store", "credentials")
     options = [f"--{name}={os.environ[f'STREAMSCALE_{name.upper()}']}" for name in names]
     command = [sys.executable, "-m", *module_arguments, "--output", arguments.directory]
@@ -174,7 +226,16 @@ def main():
     parser.add_argument("--host", required=True, help="the name under which the other hosts reach this one")
     parser.add_argument("--bind-host", help="the IP address to listen on; --host by default")
     parser.add_argument("--control-host", required=True)
-    parser.add_argument("--store-host", dest="store_hosts", action="append", required=True, help="one or more times")
+    parser.add_argument(
+        "--store-host",
+        dest="store_hosts",
+        action="append",
+        required=True,
+        metavar="HOST[:PORT][,WEIGHT]",
+        help="one or more times; of several, the first holds only the manifest log",
+    )
+    parser.add_argument("--store-port", type=int, help="of the store role; --base-port + 3 by default")
+    parser.add_argument("--agent-id", dest="agent_ids", action="append", default=[], help="a benchmark waits for it")
     parser.add_argument("--base-port", type=int, default=DEFAULT_API_PORT, help="the first of four consecutive ports")
     parser.add_argument("--credentials", type=Path, required=True)
     parser.add_argument("--directory", type=Path, required=True, help="for this role's data and logs")

@@ -82,7 +82,9 @@ def main(argv=None):
         exit_status = run_command(["bench", "--output", str(arguments.output), *bench_arguments])
     if arguments.samples and build_report.called:
         report = json.loads((arguments.output / "report.json").read_text())
-        samples = map(json.loads, arguments.samples.read_text().splitlines())
+        # The file can include the role's standard error.
+        lines = arguments.samples.read_text().split("\n")[:-1]
+        samples = [json.loads(line) for line in lines if line.startswith('{"time_s"')]
         print(json.dumps(summarize_samples(report, build_report.call_args.args[1], samples)))
     return exit_status
 

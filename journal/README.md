@@ -104,6 +104,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Random faults under load](fault-campaign.md)
 - [Fault runs before the term-keyed log](fault-runs.md)
 - [Results of the first round](first-round-results.md)
+- [The largest job at full size: where the time went at 90de64f5](full-size-baseline.md)
 - [Review of the loosened tests K48 to K55](loosened-tests.md)
 - [Many machines](many-machines.md)
 - [A trial as a new user](new-user-trial.md)

@@ -24,6 +24,7 @@ PERIOD_S = 0.05
 MIN_STOP_S = 0.01
 # Steal time that a late player has missed, or has exceeded, is compensated up to this much.
 MAX_DEBT_S = 0.1
+MAX_WAIT_S = 0.15
 DISCOVERY_INTERVAL_S = 0.1
 
 
@@ -68,7 +69,8 @@ class SpeedPlayer:
                         return  # The node was released.
                     debt_s -= _stop_node(agent, counter, min(debt_s, PERIOD_S))
                 previous_s = time_s
-                stopped.wait(PERIOD_S * (1 - steal_share))
+                next_stop_s = min((MIN_STOP_S - debt_s) / max(steal_share, 1e-9), MAX_WAIT_S)
+                stopped.wait(max(PERIOD_S * (1 - steal_share), next_stop_s))
 
 
 def _stop_node(agent: RoleProcess, counter: StealCounter, duration_s: float) -> float:

@@ -1,0 +1,3 @@
+from benchmarks.full_size.tracing import install_hooks
+
+install_hooks()
