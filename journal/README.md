@@ -82,6 +82,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The synthetic job and its checker](synthetic-job.md)
 - [A log keyed by term](term-keyed-log.md)
 - [Ordering window and timer results among other records](time-merge.md)
+- [Only the watermark fires a timer](timer-watermarks.md)
 - [The CPU time of a tiny job](tiny-jobs.md)
 - [One model of a transfer](transfer-model.md)
 - [The CPU time of a transfer](transfer-pacing.md)

@@ -10,7 +10,6 @@ import pytest
 
 from streamscale.connectors import JsonLinesSource, event_clock
 from streamscale.engine.event_time import series_times
-from streamscale.protocol.worker import IdleRule
 from tests.support.source_job import SourceJob
 from tests.support.waiting import wait_until
 
@@ -289,32 +288,6 @@ def test_irregular_records_that_follow_the_clock_move_the_watermark_at_once(tmp_
         generator.choice([job.restart, job.rescale, lambda: None])()
 
 
-def test_records_fire_no_timer_ahead_of_a_partition_that_lags(tmp_path):
-    job = start_job(tmp_path, worker_count=2)
-
-    def read_reached_time_s(name, offset_s):
-        append_times(tmp_path / name, [START_S + offset_s])
-        job.read_records()
-        return job.reached_times_ms[0] / 1000 - START_S
-
-    arrivals = [("a.jsonl", 0), ("b.jsonl", 1), ("a.jsonl", 20), ("b.jsonl", 2), ("a.jsonl", 21), ("b.jsonl", 3)]
-    assert [read_reached_time_s(*arrival) for arrival in arrivals] == [0, 1, 20, 2, 2, 3]
-    job.idle_rule = IdleRule(first_active_epoch=job.epoch + 1)
-    assert read_reached_time_s("a.jsonl", 22) == 22
-
-
-@pytest.mark.parametrize("rotates", [False, True])
-def test_only_the_first_records_of_a_series_do_not_make_it_lag(tmp_path, rotates):
-    job, reached_times_s = start_job(tmp_path), []
-    for name, offset_s in [("a", 1), ("b", 0), ("a", 2), ("b", 0.5), ("a", 3)]:
-        if rotates and offset_s == 0.5:
-            (tmp_path / "b.jsonl").rename(tmp_path / "b.jsonl.1")
-        append_times(tmp_path / f"{name}.jsonl", [START_S + offset_s])
-        job.read_records()
-        reached_times_s += [time_ms / 1000 - START_S for time_ms in job.reached_times_ms]
-    assert reached_times_s == [1, 0, 2, 0.5, 0.5]
-
-
 def test_records_do_not_overtake_a_file_that_follows_a_costly_discovery(tmp_path, monkeypatch):
     monkeypatch.setattr("streamscale.engine.sources.operator._MAX_DISCOVERY_CPU_FRACTION", 1e-9)
     append_times(tmp_path / "a.jsonl", [START_S])
@@ -323,19 +296,6 @@ def test_records_do_not_overtake_a_file_that_follows_a_costly_discovery(tmp_path
     job.read_records()
     expected = append_times(tmp_path / "b.jsonl", [START_S + 1]) + append_times(tmp_path / "a.jsonl", [START_S + 2])
     assert job.read_records() == expected
-
-
-def test_buffered_records_fire_no_timer_until_the_other_partitions_resume(tmp_path):
-    start_s, job = round(time.time()) - 200, start_job(tmp_path, worker_count=2)
-    for name in ("a.jsonl", "b.jsonl"):
-        append_times(tmp_path / name, [start_s])
-    job.read_records()
-    for reader in job.readers:
-        (series,) = reader._times.series_times.values()
-        series.activity.arrival_delay_ms = 0  # as if they had been read 200 s ago
-    append_times(tmp_path / "a.jsonl", [start_s + 1, start_s + 100])
-    job.read_records()
-    assert job.reached_times_ms == [start_s * 1000] * 2
 
 
 def test_backlog_does_not_overtake_a_file_that_was_created_while_the_job_was_stopped(tmp_path):
@@ -365,28 +325,17 @@ def test_record_after_a_rotation_counts_as_unread_from_its_arrival_also_after_a_
     assert job.read_records() == expected
 
 
-def test_records_fire_no_timer_ahead_of_partitions_that_sometimes_deliver_late(tmp_path):
-    generator, job, latest_times_s = random.Random(0), start_job(tmp_path, worker_count=2), {}
-    for step in range(300):
-        name, time_s = f"{generator.randrange(3)}.jsonl", START_S + step - generator.choice([0, 0, 0, 2])
-        append_times(tmp_path / name, [time_s])
-        latest_times_s[name] = max(time_s, latest_times_s.get(name, 0))
-        job.read_records()
-        assert step < 100 or job.reached_times_ms[0] <= min(latest_times_s.values()) * 1000
-        generator.choice([job.restart, job.rescale, *[lambda: None] * 8])()
-
-
 @pytest.mark.parametrize("move", [None, SourceJob.restart, SourceJob.rescale])
-@pytest.mark.parametrize(("history_count", "pause_s"), [(0, 0), (3, 0), (3, 12), (300, 12)])
-def test_record_from_a_fast_clock_fires_no_timer_of_its_successors(
-    tmp_path, confirmation_clock, move, history_count, pause_s
+@pytest.mark.parametrize("history_count", [3, 300])
+def test_record_from_a_fast_clock_moves_no_watermark_past_its_successors(
+    tmp_path, confirmation_clock, move, history_count
 ):
     job = start_job(tmp_path, 2)
     for lead_s in [0] * history_count + [300, 0, 0, 0]:
-        confirmation_clock.return_value += 1 + pause_s * bool(lead_s)
+        confirmation_clock.return_value += 1
         append_times(tmp_path / "a.jsonl", [time_s := START_S + confirmation_clock.return_value + lead_s])
         job.read_records()
-        assert lead_s or job.reached_times_ms == [time_s * 1000]
+        assert lead_s or job.get_watermark_ms() <= time_s * 1000
         if move and confirmation_clock.return_value > history_count:
             move(job)
 
@@ -423,7 +372,7 @@ def test_records_in_time_order_are_plausible_at_any_file_time(tmp_path, offset_h
     os.utime(tmp_path / "a.jsonl", (START_S, times_s[-1] - offset_h * 3600))
     job = start_job(tmp_path)
     job.read_records(record_limit)
-    assert job.get_watermark_ms() == job.reached_times_ms[-1] == times_s[-1] * 1000
+    assert job.get_watermark_ms() == times_s[-1] * 1000
 
 
 def test_old_backlog_without_event_times_is_plausible(tmp_path):

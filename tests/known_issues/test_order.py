@@ -4,12 +4,8 @@ import pytest
 
 from streamscale.connectors.event_clock import EventClock
 from tests.engine.worker.test_in_band_order import add_window_results, clock, run_live_and_replay, start_run  # noqa: F401
-from tests.engine.worker.test_total_order import MergedSource
 
 pytestmark = pytest.mark.usefixtures("immediate_confirmation")
-LATE_KEY = pytest.mark.xfail(
-    reason="A new key after `sort_by_time` is not in order", strict=True, raises=AssertionError
-)
 
 
 @pytest.mark.xfail(
@@ -46,17 +42,3 @@ def test_result_precedes_the_record_after_a_gap_in_a_recent_backlog(start_worker
     clock.monotonic = lambda: 40.0
     run.run_until_unchanged()
     assert run.harness.output["output"]["a"] == ["first", 1, "jump"]
-
-
-@pytest.mark.parametrize("sorts_first", [pytest.param(True, marks=LATE_KEY), False])
-def test_sorted_records_keep_their_order_under_a_new_key(start_workers, monkeypatch, sorts_first):
-    def add_operators(stream):
-        if sorts_first:
-            return stream.sort_by_time("sort").key_by(lambda _: "all")
-        return stream.key_by(lambda _: "all").sort_by_time("sort")
-
-    monkeypatch.setattr(MergedSource, "max_delay_s", 1)
-    rows = [(f"user {index * index // 7 % 20}", 1000 + index * 20, index) for index in range(100)]
-    run = start_run(start_workers, {name: rows[start::3] for start, name in enumerate("pqr")}, add_operators)
-    run.run_until_unchanged()
-    assert run.harness.output["output"]["all"][:48] == list(range(48))

@@ -12,39 +12,6 @@ from tests.support.source_job import SourceJob
 from tests.support.watermark_job import SeriesSource, WatermarkJob
 
 
-def read_reached_time_s(monkeypatch, is_flushed, buffered_times_s):
-    """Return up to which time the record of `east` at 22 s fires timers. buffered_times_s arrive only after it."""
-    job = WatermarkJob(monkeypatch, {"events": SeriesSource(["east", "west"])})
-    job.run_epochs(10, east=0, west=0)
-    job.run_epochs(11, **({} if is_flushed else {"east": 0}))
-    for time_s in range(11, 22) if is_flushed else ():
-        job.append_record("east", time_s)
-    job.run_epochs(1, east=0)
-    reached_time_s = job.reached_times_s[-1]
-    for time_s in buffered_times_s:
-        job.append_record("west", time_s)
-    job.run_epochs(1)
-    return reached_time_s
-
-
-def test_record_fires_timers_beside_a_silent_partition(monkeypatch):
-    assert read_reached_time_s(monkeypatch, False, []) == 22
-
-
-@pytest.mark.xfail(reason="A timer cannot tell a stalled partition from a silent one", strict=True)
-def test_record_fires_no_timer_ahead_of_a_stalled_partition(monkeypatch):
-    assert read_reached_time_s(monkeypatch, False, [14, 18]) <= 14
-
-
-@pytest.mark.xfail(reason="A timer cannot tell a stalled partition from a silent one", strict=True)
-def test_flush_fires_timers_beside_a_silent_partition(monkeypatch):
-    assert read_reached_time_s(monkeypatch, True, []) == 22
-
-
-def test_flush_fires_no_timer_ahead_of_a_stalled_partition(monkeypatch):
-    assert read_reached_time_s(monkeypatch, True, [14, 18]) <= 14
-
-
 @pytest.mark.xfail(reason="A stop near the end of the input can leave its last windows open", strict=True)
 def test_lagging_partition_that_ended_during_a_stop_becomes_idle(monkeypatch):
     job = WatermarkJob(monkeypatch, {"events": SeriesSource(["east", "west"])})

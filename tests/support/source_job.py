@@ -18,7 +18,7 @@ class SourceJob:
 
     def __init__(self, create_source, names=(), offsets=(), worker_count=1):
         self.names, self.offsets, self.states = list(names), dict(offsets), {}
-        self.dead_letters, self.batches, self.reached_times_ms = [], [], []
+        self.dead_letters, self.batches = [], []
         self.idle_rule, self.discovery_interval_s = IdleRule(), 0
         self.after_discovery = lambda: None
         self._create_source, self._worker_count, self.epoch = create_source, worker_count, 0
@@ -65,7 +65,6 @@ class SourceJob:
             return []
         records = records.sort_records()
         self.batches.append(records.batch)
-        self.reached_times_ms = records.get_reached_times_ms().tolist()
         return self.batches[-1].to_records()
 
     def _discover_partitions(self, index):

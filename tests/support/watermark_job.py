@@ -48,7 +48,6 @@ class WatermarkJob:
 
     def __init__(self, monkeypatch, sources, inputs=None, clock_offset_s=0):
         self.sources, self.time_s, self.fault, self.fault_interval_s = sources, 0, None, 7
-        self.reached_times_s = []  # of the records of the last epoch that had any
         self._clock_offset_s, self._committed = clock_offset_s, CommittedJob()
         get_time_s = self._get_unix_time_s
         clock = SimpleNamespace(time=get_time_s, monotonic=get_time_s, clock_gettime=get_time_s, thread_time=get_time_s)
@@ -125,18 +124,16 @@ class WatermarkJob:
             if discovered := reader.discover_partitions(index == 0):
                 reports[index].discovered_partitions[name] = discovered
             proposals += [reader.propose_cut()] if self.sources[name].merges_by_event_time else []
-        combined, reached_times_s = combine_proposals(proposals), []
+        combined = combine_proposals(proposals)
         for (name, index), reader in self._readers.items():
             reader.record_proposals(combined)
             cut, report = (
                 reader.cut_epoch(combined if self.sources[name].merges_by_event_time else None),
                 reports[index],
             )
-            reached_times_s += (cut.records.get_reached_times_ms() / 1000).tolist() if cut.records else []
             report.offsets[name], report.source_times[name] = cut.offsets, reader.report_time()
             if states := reader.take_states():
                 report.partition_states[name] = states
-        self.reached_times_s = reached_times_s or self.reached_times_s
         reports[0].due_ranges = {name: self._fire_results(name, each) for name, each in start.watermarks.items()}
         return reports
 

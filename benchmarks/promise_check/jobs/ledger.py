@@ -28,6 +28,9 @@ def update_balances(event, context):
 
 
 def join_price(record, context):
+    if context.timer_ms is not None and context.timer_ms <= context.time_ms:  # A sparse partition holds the watermark.
+        context.timer_ms = None
+        expire_price(context)
     price, expiry_count = context.state or (None, 0)
     if "price" in record:
         context.state, context.timer_ms = (record["price"], expiry_count), context.time_ms + 700

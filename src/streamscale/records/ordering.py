@@ -42,10 +42,9 @@ _HIGH_RANK_LEVEL = _HIGH_INDEX_LEVEL - 1
 _RESULT_POSITION_LEVEL, _RESULT_OPERATOR_LEVEL = _LOCATION_LEVEL + 1, _LOCATION_LEVEL + 2
 MAX_MERGE_TIME_MS = (MAX_SOURCE_COUNT << _SOURCE_SHIFT >> (_SOURCE_BITS + MERGE_RANK_BITS)) - 1
 _LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
-# The least significant levels, which never decide the order: by how much a record's reached time trails its position,
-_LAG_LEVEL = 2**15
-# and the operator index and the firing order of the window or timer from which it derives.
-_ORIGIN_LEVEL, _FIRING_LEVEL = _LAG_LEVEL + 1, _LAG_LEVEL + 2
+# The least significant levels, which never decide the order: the operator index and the firing order of the window or
+# timer from which a record derives.
+_ORIGIN_LEVEL, _FIRING_LEVEL = 2**15, 2**15 + 1
 
 
 @dataclass(slots=True)
@@ -125,10 +124,9 @@ class OrderedBatch:
 
     def set_step_positions(self, merge_times_ms: Array, operator_index: int) -> None:
         """Move the operator's fired records before the source records of merge_times_ms. They sort by time there."""
-        times_ms, operator_indexes = self.get_reached_times_ms(), np.full(len(self), operator_index, np.uint64)
+        operator_indexes = np.full(len(self), operator_index, np.uint64)
         self.paths = self.paths | {_RESULT_POSITION_LEVEL: self.positions, _RESULT_OPERATOR_LEVEL: operator_indexes}
         self.positions = merge_times_ms.view(np.uint64) << np.uint64(_SOURCE_BITS + MERGE_RANK_BITS)
-        self.set_reached_times(times_ms)
 
     def get_step_positions(self) -> tuple[Array, Array]:
         """Return each record's merge time, and the time of its result, or MAX_MERGE_TIME_MS for a source record."""
@@ -151,24 +149,9 @@ class OrderedBatch:
             return position % 2**_SOURCE_BITS, high_bits << _LOCATION_INDEX_BITS | low_bits, location & MAX_OFFSET
         return source_index, (position >> _OFFSET_BITS) % MAX_PARTITION_COUNT, position & MAX_OFFSET
 
-    def get_reached_times_ms(self) -> Array:
-        """Return the event time that the input had reached at each record. No record of an unmerged source has one."""
-        is_fired = self.positions >> np.uint64(_SOURCE_SHIFT) == MAX_SOURCE_COUNT
-        merge_times_ms = self.positions >> np.uint64(_SOURCE_BITS + MERGE_RANK_BITS)
-        times_ms: Array = np.where(is_fired, self.positions - _FIRED_POSITION_BASE, merge_times_ms)
-        return (times_ms - self.paths[_LAG_LEVEL] if _LAG_LEVEL in self.paths else times_ms).view(np.int64)
-
-    def get_watermarks_ms(self, max_delay_ms: int) -> Array:
-        """Return the watermark at each record. At a window's or timer's result, others of its time may follow."""
-        is_read = self.positions >> np.uint64(_SOURCE_SHIFT) != MAX_SOURCE_COUNT
-        if _RESULT_POSITION_LEVEL in self.paths:
-            is_read &= self.paths[_RESULT_POSITION_LEVEL] == 0
-        return np.asarray(self.get_reached_times_ms() - np.where(is_read, max_delay_ms, 1))
-
-    def set_reached_times(self, times_ms: Array) -> None:
-        """Set the results of get_reached_times_ms, without changing the order."""
-        if np.count_nonzero(lags_ms := (self.get_reached_times_ms() - times_ms).view(np.uint64)):
-            self.paths = self.paths | {_LAG_LEVEL: self.paths.get(_LAG_LEVEL, 0) + lags_ms}
+    def get_firing_times_ms(self) -> Array:
+        """Return the times of the windows or timers of records that derive from order_fired_records."""
+        return np.asarray((self.positions - _FIRED_POSITION_BASE).view(np.int64))
 
     def _attach_order(self, batch: Batch, indexes: Array) -> "OrderedBatch":
         paths = {level: column.take(indexes) for level, column in self.paths.items()}
@@ -262,8 +245,7 @@ def append_fired_records(emitted: OrderedBatch | None, fired: OrderedBatch, oper
     indexes[len(emitted) :][is_early] = previous_indexes[is_early]
     output, level = joined._attach_order(joined.batch, indexes), operator_index * _LEVELS_PER_OPERATOR + _RANK_OFFSET
     output.paths[level] = output.paths.get(level, 0) + _rank_emissions(indexes)
-    output.paths |= {level: column for level, column in joined.paths.items() if level > _LAG_LEVEL}
-    output.set_reached_times(joined.get_reached_times_ms())
+    output.paths |= {level: column for level, column in joined.paths.items() if level >= _ORIGIN_LEVEL}
     return output
 
 

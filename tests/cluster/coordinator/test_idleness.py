@@ -179,31 +179,6 @@ def test_source_without_event_times_ends_an_outage_only_with_records(create_job)
     assert job.run_epochs(10, west=0) == job.time_s
 
 
-def test_buffered_records_fire_no_timer_until_the_other_series_resumes(live_job):
-    live_job.run_epochs(10, east=0, west=0)
-    live_job.run_epochs(14)
-    for time_s in (11, 24):
-        live_job.append_record("east", time_s)
-    live_job.run_epochs(1)
-    assert live_job.reached_times_s == [10, 10]
-    live_job.run_epochs(10, east=0)
-    assert live_job.reached_times_s == [10]
-
-
-@pytest.mark.parametrize("sparse_count", [1, 3])
-def test_flush_in_time_order_fires_timers_beside_a_series_that_has_no_record_due(live_job, sparse_count):
-    for index in range(sparse_count):
-        live_job.run_epochs(20 * bool(index), east=0)
-        live_job.run_epochs(1, east=0, west=0)
-    live_job.run_epochs(3, east=0)
-    times_s = [live_job.time_s + 1, live_job.time_s + 10]
-    live_job.run_epochs(10)
-    for time_s in times_s:
-        live_job.append_record("east", time_s)
-    live_job.run_epochs(1)
-    assert live_job.reached_times_s == times_s
-
-
 @pytest.mark.parametrize("is_stopped", [False, True], ids=["slow epoch", "stop"])
 def test_lag_that_started_between_two_distant_polls_is_steady_as_early_as_otherwise(live_job, is_stopped):
     live_job.run_epochs(10, east=0, west=0)

@@ -8,7 +8,6 @@ from typing import NamedTuple
 import numpy as np
 
 from streamscale import Job, KeyContext
-from streamscale.engine.event_time.graph_order import find_timer_delays_ms
 from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.watermark import Watermark
 from streamscale.records.branch_ranks import compute_branch_ranks
@@ -119,7 +118,7 @@ class SequentialRun:
     def __init__(self, job):
         self.output = defaultdict(lambda: defaultdict(list))
         self.late_values = defaultdict(list)
-        self._job, self._ordered_steps = job, find_timer_delays_ms(job.build_job())
+        self._job = job
         self._branch_ranks = compute_branch_ranks(job.build_job().build_topology())
         self._offsets = defaultdict(int)
         self._watermarks = {}
@@ -165,12 +164,9 @@ class SequentialRun:
         contexts, last_outputs = self._states[step.name], {}
         for record in records:
             context = contexts.setdefault(record.key, KeyContext(record.key, None))
-            outputs = self._fire_key_timers(step, context, record.time_ms)
             context.time_ms = record.time_ms
             values = fold_record(step.size_ms * (step.kind == "timer"), record.value, context)
-            outputs += [(record.time_ms, value) for value in values] + self._fire_key_timers(
-                step, context, record.time_ms
-            )
+            outputs = [(record.time_ms, value) for value in values]
             for derived in derive_records(record, index, outputs):
                 last_outputs[record.key] = derived
                 yield derived._replace(time_ms=derived.value[0], value=derived.value[1])
@@ -186,14 +182,6 @@ class SequentialRun:
                         yield last_outputs[key]
                     else:
                         yield result
-
-    def _fire_key_timers(self, step, context, limit_ms):
-        """Return (time_ms, value) pairs. The sources do not merge, so only the results of windows fire timers."""
-        outputs = []
-        while step.name in self._ordered_steps and context.timer_ms is not None and context.timer_ms < limit_ms:
-            context.time_ms, context.timer_ms = context.timer_ms, None
-            outputs += [(context.time_ms, value) for value in expire_state(context)]
-        return outputs
 
     def _run_window(self, step, index, records, watermark):
         windows = self._states[step.name]

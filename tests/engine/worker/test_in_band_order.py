@@ -26,7 +26,6 @@ from tests.engine.worker.test_replay import (
     RATES,
     Traffic,
     TrafficSource,
-    build_job,
     build_merging_job,
     clear_state,
     drop_repeat,
@@ -196,36 +195,28 @@ def test_fault_does_not_restart_the_wait_at_a_jump(clock, fault, jump_count):
     assert (offsets, reader.report_time().active_ms) == (dict.fromkeys([0, 1], len(times_ms)), 50_000)
 
 
-def test_only_operators_above_an_unordered_input_have_in_band_watermarks():
+def test_operators_above_an_unordered_input_have_in_band_watermarks():
     traffic = Traffic(0, 300, has_ties=False)
     assert list(find_in_band_operators(build_merging_job(traffic, sorts=False))) == ["sessions", "windows"]
-    assert find_in_band_operators(build_merging_job(traffic, sorts=True)) == {}
-    assert find_in_band_operators(build_job(traffic, 300)) == {}
 
 
 @pytest.mark.parametrize(("seed", "is_live"), [(0, True), (1, False)])
-def test_result_precedes_the_record_with_which_the_last_partition_passes_it(start_workers, monkeypatch, seed, is_live):
-    monkeypatch.setattr(TrafficSource, "idle_timeout_s", float("inf"))
+def test_result_precedes_the_record_with_which_the_last_partition_passes_it(start_workers, seed, is_live):
     traffic = Traffic(seed, 300, has_ties=False)
     if not is_live:
         traffic.append_records(len(traffic.records))
     harness = start_workers(partial(build_merging_job, traffic, sorts=False), range(1, 4), seed)
-    for partitions in traffic.partitions.values():
-        for records in partitions.values():
-            records.insert(0, (99, 1000, 0))  # A partition without records would hold the watermark.
     run = TrackedRun(harness, record_limits=[40, 100])
     run.run_until_watermark(Watermark(FINAL_TIME_MS))
     run.run_until_unchanged()
-    results, records, times_ms = run_window(traffic.records), [], dict.fromkeys(traffic.names, 1000)
-    for name, record in zip(traffic.names, traffic.records, strict=True):
-        times_ms[name] = record.watermark_ms
-        while results and results[0].time_ms < min(times_ms.values()):
+    results, records = run_window(traffic.records), []
+    for record in traffic.records:
+        while results and results[0].time_ms < record.watermark_ms:
             records.append(results.pop(0))
         records.append(record)
     expected = defaultdict(list)
     for record in run_function(records, fold_times):
         expected[record.key].append(record.value)
-    del harness.output["merged-sink"][99]
     assert harness.output["merged-sink"] == expected
 
 
@@ -261,14 +252,11 @@ def build_random_job(traffic, seed):
 
 @pytest.mark.parametrize("seed", [0, 4, 5])
 def test_random_graph_gives_the_same_output_live_and_in_replays(start_workers, monkeypatch, seed):
-    monkeypatch.setattr(TrafficSource, "idle_timeout_s", float("inf"))
     if seed % 2:
         monkeypatch.setattr(relay, "MIN_RELAYED_WORKER_COUNT", 2)
     outputs = []
     for mode, record_limits in enumerate([[1000], [3, 10, 60], [40, 100]]):
         traffic = Traffic(seed, 350, has_ties=False)
-        for index, records in enumerate(each for named in traffic.partitions.values() for each in named.values()):
-            records.append((0, 1000 + index, 0))  # A partition without records would hold the watermark.
         if mode < 2:
             traffic.append_records(len(traffic.records))
         harness = start_workers(partial(build_random_job, traffic, seed), range(1, 4) if mode else 1, seed + mode)

@@ -1,5 +1,6 @@
 """Input that arrives in time order gives one output: live and in a replay, at any parallelism and epoch boundaries."""
 
+import math
 import random
 from collections import Counter, defaultdict
 from functools import partial
@@ -28,6 +29,11 @@ class Record(NamedTuple):
     value: int
 
 
+def find_lowest_time_ms(rows, time_ms):
+    """Return the lowest time that a partition has reached at time_ms."""
+    return min({index: each for each, _, index in sorted(rows) if each <= time_ms}.values())
+
+
 class Traffic:
     """Records in time order. Some more arrive before each poll, so also between the polls of one epoch."""
 
@@ -35,6 +41,8 @@ class Traffic:
         self._generator = generator = random.Random(seed)
         names = [(source, f"p{index}") for source, rates in RATES.items() for index in range(len(rates))]
         weights, time_ms, ranks, rows = [rate for rates in RATES.values() for rate in rates], 5000, Counter(), []
+        # An empty partition holds the watermark only in a live run, so each starts with a record.
+        rows += [(time_ms - 1, 0, index) for index in range(len(names))]
         for name in generator.choices(names, weights, k=RECORD_COUNT):
             time_ms += generator.choice([0] * 20 * has_ties + [1, 1, 10, 50, 100, 900])
             ranks[name, time_ms] += 1
@@ -42,11 +50,17 @@ class Traffic:
         rows += [(FINAL_TIME_MS + max_delay_ms + index, 0, index) for index in range(len(names))]
         self.names = [names[index] for _, _, index in sorted(rows)]
         self.records = [
-            Record(time_ms - max_delay_ms, generator.randrange(6), time_ms, generator.randrange(1000))
+            Record(
+                find_lowest_time_ms(rows, time_ms) - max_delay_ms,
+                generator.randrange(6),
+                time_ms,
+                generator.randrange(1000),
+            )
             for time_ms, _, _ in sorted(rows)
         ]
         self.partitions = {source: {name: [] for each, name in names if each == source} for source in RATES}
         self._arrived_count = 0
+        self.append_records(len(names))
 
     def append_records(self, record_count=None):
         start, self._arrived_count = self._arrived_count, self._arrived_count + (record_count or self._draw_count())
@@ -60,6 +74,7 @@ class Traffic:
 
 class TrafficSource(ListSource):
     merges_by_event_time = True
+    idle_timeout_s = math.inf
 
     def __init__(self, traffic, name, max_delay_ms):
         super().__init__(traffic.partitions[name])

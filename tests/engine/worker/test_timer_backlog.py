@@ -14,7 +14,7 @@ FITTING_TIMER_COUNT = 200
 INPUTS = {"source": lambda stream: stream, "sort": lambda stream: stream.sort_by_time("sort"), "window": add_window}
 
 
-def run_reports(start_workers, monkeypatch, add_input, other_partitions, record_limit=100):
+def run_reports(start_workers, monkeypatch, add_input):
     """Return the output, and the most timer calls of one epoch. Each call counts as allocated memory."""
     calls = []
     call_bytes = WorkerHarness.memory_budget.max_growth_bytes // FITTING_TIMER_COUNT
@@ -33,11 +33,11 @@ def run_reports(start_workers, monkeypatch, add_input, other_partitions, record_
 
     def build_job():
         job, rows = Job("job", key_groups=16), [("a", 1000, 0), ("a", 700_000, 0), ("other", 710_000, 0)]
-        stream = add_input(job.source("events", MergedSource({"p": rows, **other_partitions})))
+        stream = add_input(job.source("events", MergedSource({"p": rows})))
         stream.process("reports", start_timer, state=int, on_timer=emit_report).sink("output")
         return job
 
-    run, max_call_count = TrackedRun(harness := start_workers(build_job, 1), record_limits=[record_limit]), 0
+    run, max_call_count = TrackedRun(harness := start_workers(build_job, 1), record_limits=[100]), 0
     while len(harness.output["output"]["a"]) < TIMER_COUNT + 2 and run.time_s < 500:
         run.commit_checkpoint(max_work_s=1000.0)
         run.time_s, max_call_count = run.time_s + 1, max(max_call_count, len(calls))
@@ -48,14 +48,6 @@ def run_reports(start_workers, monkeypatch, add_input, other_partitions, record_
 @pytest.mark.usefixtures("immediate_confirmation")
 @pytest.mark.parametrize("name", INPUTS)
 def test_timers_before_a_record_fire_over_several_epochs(start_workers, monkeypatch, name):
-    output, max_call_count = run_reports(start_workers, monkeypatch, INPUTS[name], {})
+    output, max_call_count = run_reports(start_workers, monkeypatch, INPUTS[name])
     assert output == ["record", *range(1, TIMER_COUNT + 1), "record"]
     assert max_call_count < FITTING_TIMER_COUNT + 10
-
-
-@pytest.mark.usefixtures("immediate_confirmation")
-def test_record_is_released_if_the_watermark_does_not_move(start_workers, monkeypatch):
-    output, _ = run_reports(
-        start_workers, monkeypatch, INPUTS["source"], {"silent": [("other", 500, 0)]}, record_limit=1
-    )
-    assert output == ["record", *range(1, TIMER_COUNT + 1), "record"]

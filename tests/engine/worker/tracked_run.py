@@ -6,7 +6,6 @@ import msgspec
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.epochs.acknowledgements import EpochTracker
-from streamscale.cluster.coordinator.event_time.timer_waits import TimerWaits
 from streamscale.protocol.worker import EpochAbandoned, EpochDone
 
 
@@ -14,7 +13,7 @@ class TrackedRun:
     """Connects a WorkerHarness to an EpochTracker. cuts are those that it has committed."""
 
     def __init__(self, harness, record_limits):
-        self._record_limits, self._timer_waits, self.time_s = record_limits, TimerWaits(), 0.0
+        self._record_limits, self.time_s = record_limits, 0.0
         self.harness, self.random, self.cuts = harness, harness.random, []
         self._start_attempt()
 
@@ -41,8 +40,6 @@ class TrackedRun:
     def start_epoch(self, **fields):
         # Background threads vary the draws of a seed, so random limits alone would not always split a firing.
         firing_limits = [2, 10, 100] if self.has_partial_firing() else [2]
-        fields["merge_limits_ms"] = self._tracker.watermarks.apply_timer_waits(self._timer_waits, self.time_s)
-        fields["released_until_ms"] = self._timer_waits.released_until_ms
         running_count = self._tracker.started_epoch - self._tracker.processed_epoch
         watermarks = self._tracker.watermarks.plan_epoch(
             lambda _: self.random.choice(firing_limits), 0.0, running_count
@@ -55,15 +52,10 @@ class TrackedRun:
         self._collect_reports()
 
     def commit_checkpoint(self, **fields):
-        """Roll back instead if a worker reports a TimerBacklog."""
         self.start_epoch(is_checkpoint=True, **fields)
         harness = self.harness
         harness.run_until(lambda: self._collect_reports() == harness.epoch or harness.get_events(EpochAbandoned))
-        if abandoned := harness.get_events(EpochAbandoned):
-            self._timer_waits.add_backlog(abandoned[0].timer_backlog)
-            harness.deploy(harness.assignment)
-            self._start_attempt()
-            return
+        assert not harness.get_events(EpochAbandoned)
         self.harness.commit_epochs(self.harness.epoch)
         self.cuts += [cut for draft in self._drafts for cut in draft.cuts]
         self.harness.events.clear()
@@ -86,7 +78,6 @@ class TrackedRun:
             self._start_attempt()
 
     def _start_attempt(self):
-        self._timer_waits.start_attempt()
         watermarks = self.cuts[-1].watermarks if self.cuts else {}
         committed = CommittedJob(epoch=self.harness.committed_epoch, watermarks=watermarks)
         self._tracker, self._drafts = EpochTracker(self.harness.graph, committed, 0.0), []

@@ -56,7 +56,6 @@ class Attempt:
         self._adopt_assignment(self.assignment)
         self._committed_assignment, self._committed_slots = self.assignment, self.slots
         context.pacer.start_attempt()
-        context.timer_waits.start_attempt()
         context.pacer.catch_up.record_rollback(context.freshness.get_freshness_s(now_s))
 
         parts = distribute_parts(committed.unpublished, context.record.graph, self.assignment.placement)
@@ -269,7 +268,6 @@ class Attempt:
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
-        merge_limits_ms = self.epochs.watermarks.apply_timer_waits(context.timer_waits, now_s)
         running_count = self.epochs.started_epoch - self.epochs.processed_epoch
         watermarks = self.epochs.watermarks.plan_epoch(
             lambda name: self._get_firing_limit(name, epoch), now_s, running_count
@@ -293,8 +291,6 @@ class Attempt:
             watermarks=watermarks,
             idle_rules=self.epochs.watermarks.get_idle_rules(),
             record_limits=record_limits,
-            merge_limits_ms=merge_limits_ms,
-            released_until_ms=context.timer_waits.released_until_ms,
             new_partitions=self.epochs.admit_partitions() if self.phase.allows_partitions else {},
             allow_new_bases=self.phase.allows_bases,
             handover_since_epoch=handover_since_epoch,

@@ -75,7 +75,7 @@ class WatermarkSteps(NamedTuple):
 
     def position_results(self, results: OrderedBatch) -> None:
         """Move results, which derive from order_fired_records, to the steps at which they became due."""
-        indexes = self.watermarks_ms.searchsorted(results.get_reached_times_ms() + self.operator.result_lead_ms)
+        indexes = self.watermarks_ms.searchsorted(results.get_firing_times_ms() + self.operator.result_lead_ms)
         results.set_step_positions(self.merge_times_ms[indexes], self.operator.operator_index)
 
 

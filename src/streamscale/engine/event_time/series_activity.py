@@ -16,8 +16,7 @@ class SeriesActivity(msgspec.Struct, array_like=True, gc=False):
     # Since which Unix time it may have lagged while it was not polled; 0 after a read without such a gap.
     unobserved_since_ms: int = 0
     has_unobserved_lag: bool = False  # its last append time shows a lag, over an idle timeout after that
-    # If its last records were a stalled append: their event time, and the one that was due when they arrived.
-    stall_times_ms: tuple[int, int] | None = None
+    stall_times_ms: tuple[int, int] | None = None  # no longer used
     is_in_first_backlog: bool = False  # JumpWait.is_first_backlog of its reader, once it has a record
 
     @property

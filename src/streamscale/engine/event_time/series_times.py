@@ -29,7 +29,7 @@ class SeriesState(msgspec.Struct, array_like=True):
     merge_key: int = 0  # (merge_time_ms << MERGE_RANK_BITS) + the record's rank
     merge_time_ms: int = 0
     unconfirmed_times_ms: list[int] = []
-    lagged_at_ms: int = 0
+    lagged_at_ms: int = 0  # no longer used
     # The following fields are absent before format version 4.
     has_outliers: bool = False
     history_count: int = 1  # the last confirmed records, with which a jump is compared
@@ -51,7 +51,6 @@ class SeriesTimes:
     """
 
     def __init__(self, state: SeriesState, max_delay_s: float, idle_timeout_s: float) -> None:
-        self.lagged_at_ms = state.lagged_at_ms  # the Unix time at which a record last arrived behind the merge
         self.activity = state.activity or SeriesActivity()
         # Whether unread records follow, and the watermark waits for them at a jump before _deferred_count.
         self.awaits_successors = False
@@ -155,22 +154,14 @@ class SeriesTimes:
         is_new_time = merge_times_ms > self._merge_times_ms[start:-1]
         self._ranks = np.concatenate([self._ranks[: start + 1], counts - np.maximum.accumulate(counts * is_new_time)])
 
-    def take_records(self, count: int) -> tuple[Array, Array, Array]:
-        """Return the next count records' merge times and ranks, and the time that the series has reached at each."""
+    def take_records(self, count: int) -> tuple[Array, Array]:
+        """Return the merge times and ranks of the next count records."""
         rows = slice(self._taken_count + 1, self._taken_count + 1 + count)
-        reached_ms = merge_times_ms = self._merge_times_ms[rows]
-        ranks = self._ranks[rows]
-        times_ms = self._times_ms[self._taken_count : self._taken_count + count]
-        if np.count_nonzero(is_behind := reached_ms - times_ms > self._max_step_s * 1000):
-            # They may follow an outlier that lacks successors, and so do not pass what the watermark accepts.
-            limit_ms = min(self._merge_times_ms[self._confirm_records()], round(time.time() * 1000))
-            reached_ms = np.where(is_behind, np.clip(limit_ms, times_ms, reached_ms), reached_ms)
-        if self._has_outliers:
-            reached_ms = np.minimum(reached_ms, self._merge_times_ms[self._confirm_records()])
+        merge_times_ms, ranks = self._merge_times_ms[rows], self._ranks[rows]
         self._taken_count += count
         if (start := min(self._taken_count, len(self._times_ms) - LOOKAHEAD_COUNT)) > 0:
             self._retain_records(start, len(self._times_ms))
-        return merge_times_ms, ranks, reached_ms
+        return merge_times_ms, ranks
 
     def discard_pending(self) -> None:
         self._retain_records(0, self._taken_count)
@@ -197,7 +188,7 @@ class SeriesTimes:
             int((self._merge_times_ms[index] << MERGE_RANK_BITS) + self._ranks[index]),
             int(self._merge_times_ms[index]),
             self._times_ms[index : self._taken_count].tolist(),
-            self.lagged_at_ms,
+            0,
             self._has_outliers,
             count,
             (self._merge_times_ms[index] - self._merge_times_ms[samples + 1]).tolist(),

@@ -24,7 +24,6 @@ _MAX_POLL_INTERVAL_MS = 5000
 class EventTimeTracker:
     def __init__(self, source: Source, source_index: int) -> None:
         self.series_times: dict[int, SeriesTimes] = {}
-        self.ends_outage = False  # see CutProposal
         self._merged_until_ms: int | None = None  # the merge time at which the related sources were last cut
         self._source = source
         self._source_index = source_index
@@ -111,7 +110,6 @@ class EventTimeTracker:
             previous_time_ms = series.latest_time_ms
             if count and self._source.merges_by_event_time:
                 self._measure_lag(partition, times_ms[end - count : end], now_ms)
-                self._detect_flush_after_stall(series, times_ms[end - count : end])
                 series.append_times(times_ms[end - count : end])
                 self._read_ahead[partition.series] = partition
             elif count and not self.has_append_times:
@@ -125,9 +123,7 @@ class EventTimeTracker:
                 polled_at_ms = round(partition.covered_at_s * 1000)
                 series.activity.record_arrival(previous_time_ms, series.latest_time_ms, polled_at_ms, now_ms)
 
-    def order_records(
-        self, partitions: list[Partition], result: SourceBatch, lagging_time_ms: int | None
-    ) -> OrderedBatch | None:
+    def order_records(self, partitions: list[Partition], result: SourceBatch) -> OrderedBatch | None:
         """Return the epoch's records, which add_records has seen, with their order."""
         if not len(result.batch):
             return None
@@ -140,19 +136,8 @@ class EventTimeTracker:
         parts = [
             self.series_times[each.series].take_records(count) for each, count in zip(partitions, counts, strict=True)
         ]
-        merge_times_ms, ranks, reached_ms = map(np.concatenate, zip(*parts, strict=True))
-        records = order_merged_records(*location, merge_times_ms, ranks)
-        records.set_reached_times(reached_ms if lagging_time_ms is None else np.minimum(reached_ms, lagging_time_ms))
-        return records
-
-    def select_lagging_partitions(self, partitions: list[Partition]) -> list[Partition]:
-        """Return those whose series lags, or did within the idle timeout."""
-        since_ms = max(0, self._clock.get_time_ms() - self._source.idle_timeout_s * 1000)
-        return [
-            each
-            for each in partitions
-            if (series := self.series_times[each.series]).activity.lagging_since_ms or series.lagged_at_ms > since_ms
-        ]
+        merge_times_ms, ranks = map(np.concatenate, zip(*parts, strict=True))
+        return order_merged_records(*location, merge_times_ms, ranks)
 
     def select_active_partitions(self, partitions: list[Partition]) -> list[Partition]:
         """Return the last tombstones and those of partitions, for the series that are not idle."""
@@ -161,11 +146,6 @@ class EventTimeTracker:
     def find_lowest_time_ms(self, partitions: list[Partition]) -> int | None:
         """Return the lowest time up to which the series of partitions were read."""
         return min([self.series_times[each.series].latest_time_ms for each in partitions], default=None)
-
-    def find_lowest_overdue_time_ms(self, partitions: list[Partition]) -> int | None:
-        """Like find_lowest_time_ms, for the series that may have buffered records if there was an outage."""
-        ordered = sorted([self.series_times[each.series] for each in partitions], key=lambda each: each.latest_time_ms)
-        return next((each.latest_time_ms for each in ordered if self._is_overdue(each)), None)
 
     def list_active_series(self, partitions: list[Partition]) -> list[SeriesTimes]:
         return [
@@ -191,12 +171,7 @@ class EventTimeTracker:
             if partition is not heads[partition.series]:
                 self._probe_successor(partition, heads[partition.series])
 
-    def record_cut(self, cut: CombinedCut, partitions: list[Partition]) -> None:
-        for each in self.select_active_partitions(partitions) if cut.ends_outage else ():
-            series = self.series_times[each.series]
-            if series.activity.active_epoch < self._epoch and self._is_overdue(series):
-                series.activity.lagging_since_ms = series.activity.lagging_since_ms or self._clock.get_time_ms()
-                self._unsaved[each.index] = each
+    def record_cut(self, cut: CombinedCut) -> None:
         self._merged_until_ms = cut.end.merge_key[0]
 
     def record_first_backlog(self, partitions: Iterable[Partition], is_first_backlog: bool) -> None:
@@ -293,29 +268,14 @@ class EventTimeTracker:
         start_epoch = self.series_times[partition.series].activity.timeout_start_epoch
         return 0 < start_epoch < self._idle_rule.first_active_epoch and not self.has_append_times
 
-    def _is_overdue(self, series: SeriesTimes) -> bool:
-        """Return whether its next record is usually here by now, or after a single one, whether all stopped too."""
-        if (step_ms := series.find_usual_step_ms()) is None:
-            return series.latest_time_ms + max(self._delay_ms, _MIN_OUTAGE_MS) >= (self._merged_until_ms or 0)
-        return series.latest_time_ms - series.activity.clock_lead_ms + step_ms < self._clock.get_time_ms()
-
     def _measure_lag(self, partition: Partition, times_ms: Array, now_ms: int) -> None:
-        """Note whether the records with times_ms arrived later than usual, or after later ones of other series."""
+        """Note whether the records with times_ms arrived after later ones of other series."""
         series = self.series_times[partition.series]
         activity, previous_delay_ms = series.activity, series.activity.arrival_delay_ms
         if self._merged_until_ms is None or not series.latest_time_ms or series.pending_count:
             return
         # Beyond this time, a watermark would have made one of the records late.
         deadline_ms = max(int(times_ms.min()) + self._delay_ms, series.latest_time_ms)
-        if previous_delay_ms is not None and previous_delay_ms < _TOLERANCE_MS:
-            due_ms, first_ms = round(partition.covered_at_s * 1000) - previous_delay_ms, int(times_ms[0])
-            if due_ms > deadline_ms + _MIN_OUTAGE_MS:
-                # The rest of an append that began before all input stopped does not show records created since.
-                is_continuation = first_ms == series.latest_time_ms and not activity.lagging_since_ms
-                if is_continuation and first_ms - _MIN_OUTAGE_MS < self._merged_until_ms <= deadline_ms:
-                    activity.stall_times_ms = activity.stall_times_ms or (first_ms, due_ms)
-                else:
-                    self.ends_outage = True
         # A restored partition knows only when its last record arrived.
         arrived_at_ms = now_ms if previous_delay_ms is None else series.latest_time_ms + previous_delay_ms
         unpolled_ms = max(0, now_ms - (round(partition.covered_at_s * 1000) or arrived_at_ms))
@@ -325,21 +285,12 @@ class EventTimeTracker:
             activity.unobserved_since_ms = activity.lagging_since_ms or now_ms - unpolled_ms
         if deadline_ms < self._merged_until_ms:
             since_ms = max(1, now_ms - unpolled_ms - activity.unpolled_ms)
-            activity.lagging_since_ms, series.lagged_at_ms = activity.lagging_since_ms or since_ms, now_ms
+            activity.lagging_since_ms = activity.lagging_since_ms or since_ms
             activity.has_steady_lag = now_ms - activity.lagging_since_ms > self._source.idle_timeout_s * 1000
         else:
             activity.unpolled_ms = unpolled_ms
             if min(unpolled_ms, now_ms - int(times_ms.max())) <= _MAX_POLL_INTERVAL_MS:
                 activity.lagging_since_ms, activity.has_steady_lag = 0, False
-
-    def _detect_flush_after_stall(self, series: SeriesTimes, times_ms: Array) -> None:
-        """A stalled append was the start of a flush if the next records with another time are overdue too."""
-        if not series.activity.stall_times_ms:
-            return
-        stalled_ms, due_ms = series.activity.stall_times_ms
-        if len(other_times_ms := times_ms[times_ms != stalled_ms]):
-            self.ends_outage |= due_ms > int(other_times_ms.min()) + _MIN_OUTAGE_MS
-            series.activity.stall_times_ms = None
 
     def _measure_unobserved_lag(self, series: SeriesTimes, appended_at_ms: int) -> None:
         """A backlog merges in order, so only the append time of its last record shows that the series lagged."""

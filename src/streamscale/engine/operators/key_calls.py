@@ -156,7 +156,7 @@ class UndoableKeyCalls(KeyCalls):
             return
         self._state.delete(self._state.is_new)
         del self._step.dead_letters[self._previous_dead_letter_count :]
-        self._step.snapshots_timers, self._step.timer_run = True, None
+        self._step.snapshots_timers = True
         records, snapshot = self._records, self._record_snapshot
         raise TimerChangedError(replace(records, batch=snapshot.copy_batch()) if records and snapshot else None)
 

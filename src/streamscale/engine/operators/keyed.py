@@ -18,7 +18,7 @@ from streamscale.engine.operators.key_calls import (
     create_key_calls,
 )
 from streamscale.engine.operators.stateless import order_emitted
-from streamscale.engine.operators.step import ErrorPolicy, OperatorStep, TimerRun
+from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
 from streamscale.engine.state.due_index import DueCounts
@@ -89,41 +89,27 @@ class RecordKeyedOperator(StatefulOperator):
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         batch, functions = records.batch, self._list_functions(records, step)
-        delay_ms = step.timer_delay_ms
-        pending_from_ms = [] if delay_ms is None else (records.get_watermarks_ms(delay_ms) + 1).tolist()
-        in_band_ms: list[int] = []  # the in-band watermark at each record
+        watermarks_ms: list[int] = []  # at each record, if the operator has an in-band watermark
         if steps := step.watermark_steps:
-            watermarks_ms = steps.compute_record_watermarks_ms(records, step.watermark.current)
-            in_band_ms = watermarks_ms.tolist()
-            pending_from_ms = np.maximum(watermarks_ms + 1, pending_from_ms or watermarks_ms).tolist()
-        in_band_calls = _TimerCalls()
-        # For each call: its emitted records, and the index of its record.
+            watermarks_ms = steps.compute_record_watermarks_ms(records, step.watermark.current).tolist()
+        preceding = _TimerCalls()  # They take the position at which the watermark reached them.
+        # For each other call: its emitted records, and the index of its record.
         outputs: list[list[Any]] = []
         indexes: list[int] = []
-        timer_times_ms: dict[int, tuple[int, int]] = {}  # by index in outputs: a timer's time, and its watermark
-        preceding_indexes: list[int] = []  # in outputs, of the timers that fired before a record
+        timer_times_ms: dict[int, int] = {}  # by index in outputs
 
         def fire_timers(key_index: int, index: int, follows_record: bool) -> None:
-            started_at_s, first_index = time.monotonic(), len(outputs)
-            if in_band_ms and not follows_record:
-                for _ in _iterate_due_timers([contexts[key_index]], [in_band_ms[index]]):
-                    in_band_calls.add_timer(contexts[key_index])
-                    in_band_calls.outputs.append(self._call_timer(calls, key_index))
-                    if time.monotonic() >= step.progress_due_s:
-                        step.report_calls(index)
-                step.firing_s += time.monotonic() - started_at_s
-            for _ in _iterate_due_timers([contexts[key_index]], [pending_from_ms[index] - 1]):
-                due_ms = contexts[key_index].time_ms
-                timer_times_ms[len(outputs)] = due_ms, (pending_from_ms[index] if follows_record else due_ms) - 1
-                if len(outputs) > first_index and not follows_record:
-                    first_ms, record_ms = timer_times_ms[first_index][0], pending_from_ms[index] - 1
-                    step.timer_run = TimerRun(started_at_s, first_ms, due_ms, record_ms)
-                outputs.append(self._call_timer(calls, key_index))
-                indexes.append(index)
+            started_at_s, context = time.monotonic(), contexts[key_index]
+            for _ in _iterate_due_timers([context], [watermarks_ms[index]]):
+                if follows_record:  # The record has set a time that the watermark had passed.
+                    timer_times_ms[len(outputs)] = context.time_ms
+                    indexes.append(index)
+                else:
+                    preceding.add_timer(context)
+                (outputs if follows_record else preceding.outputs).append(self._call_timer(calls, key_index))
                 if time.monotonic() >= step.progress_due_s:
                     step.report_calls(index)
-            step.timer_run = None
-            preceding_indexes.extend(() if follows_record else range(first_index, len(outputs)))
+            step.firing_s += 0 if follows_record else time.monotonic() - started_at_s
 
         with open_state(self, batch.keys) as state:
             contexts = self._read_contexts(state)
@@ -131,21 +117,20 @@ class RecordKeyedOperator(StatefulOperator):
             inputs = zip(batch.to_records(), state.key_indexes.tolist(), batch.times_ms.tolist(), strict=True)
             for index, (record, key_index, time_ms) in step.track_progress(inputs):
                 context = contexts[key_index]
-                if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
+                if watermarks_ms and context.timer_ms is not None and context.timer_ms < watermarks_ms[index] + 1:
                     fire_timers(key_index, index, follows_record=False)
                 context.time_ms = time_ms
                 outputs.append(calls.call_function(functions[index], key_index, index, record))
                 indexes.append(index)
-                if pending_from_ms and context.timer_ms is not None and context.timer_ms < pending_from_ms[index]:
+                if watermarks_ms and context.timer_ms is not None and context.timer_ms < watermarks_ms[index] + 1:
                     fire_timers(key_index, index, follows_record=True)
             calls.write_state(lambda: self._write_contexts(state, contexts))
         call_indexes, emitted = _flatten_outputs(outputs)
         output = order_emitted(records, np.array(indexes).take(call_indexes).tolist(), emitted, step)
         if timer_times_ms:
-            _set_timer_times(output, call_indexes, timer_times_ms, delay_ms or 0)
-        if step.marks_results and (is_result := np.isin(call_indexes, preceding_indexes)).any():
-            output.mark_results(is_result, step.operator_index)
-        if steps and in_band_calls.keys and (fired := in_band_calls.order_results(step)):
+            is_timer = np.isin(call_indexes, list(timer_times_ms))
+            output.batch.times_ms[is_timer] = [timer_times_ms[each] for each in call_indexes[is_timer].tolist()]
+        if steps and preceding.keys and (fired := preceding.order_results(step)):
             steps.position_results(fired)
             if step.marks_results:
                 fired.mark_results(slice(None), step.operator_index)
@@ -245,16 +230,3 @@ def _flatten_outputs(outputs: list[list[Any]]) -> tuple[Array, list[Any]]:
     """Return the index of each emitted record's call, and those records."""
     counts = np.fromiter(map(len, outputs), np.int64, len(outputs))
     return np.arange(len(outputs)).repeat(counts), list(chain.from_iterable(outputs))
-
-
-def _set_timer_times(
-    output: OrderedBatch, call_indexes: Array, timer_times_ms: dict[int, tuple[int, int]], delay_ms: int
-) -> None:
-    """Date the records that timers emitted before an input record, whose position they keep."""
-    (indexes,) = np.isin(call_indexes, list(timer_times_ms)).nonzero()
-    if len(indexes):
-        times_ms, watermarks_ms = np.array([timer_times_ms[each] for each in call_indexes[indexes].tolist()]).T
-        reached_times_ms = output.get_reached_times_ms()
-        output.batch.times_ms[indexes] = times_ms
-        reached_times_ms[indexes] += watermarks_ms - output.get_watermarks_ms(delay_ms)[indexes]
-        output.set_reached_times(reached_times_ms)

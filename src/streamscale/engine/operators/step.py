@@ -28,15 +28,6 @@ class SourceLocation(NamedTuple):
     offset: int
 
 
-class TimerRun(NamedTuple):
-    """The progress of the timers that fire before one record."""
-
-    started_at_s: float  # monotonic
-    first_ms: int
-    last_ms: int  # of the current timer
-    record_ms: int  # the record's watermark
-
-
 class RecordError(Exception):
     """Its message identifies the record on which a function raised __cause__."""
 
@@ -59,12 +50,9 @@ class OperatorStep:
     call_count: int = 0
     expected_call_count: int = 0
     loop_start_count: int = 0
-    # If set, OrderedBatch.get_watermarks_ms with this delay is valid for the input, and fires its keys' timers.
-    timer_delay_ms: int | None = None
     watermark_steps: WatermarkSteps | None = None  # if the operator has an in-band watermark
     read_ahead_ms: int = 0  # the autoscaler counts the timers up to it as due: see estimate_read_ahead_ms
     marks_results: bool = False  # an operator below needs OrderedBatch.mark_results
-    timer_run: TimerRun | None = None  # set from its second timer
     snapshots_timers: bool = False  # see TimerChangedError
     window_record_count: int = 0
     late_count: int = 0  # of those

@@ -24,14 +24,13 @@ _ORIGIN = struct.Struct(">HQx")
 
 
 class TimeSortOperator(TimerOperator):
-    """Gives hold_record each record's origin, if the order in which results arrive depends on timing."""
+    """Gives hold_record each record's origin, since the order in which results arrive can depend on timing."""
 
     def _list_functions(self, records: OrderedBatch, step: OperatorStep) -> list[RecordFunction[Any]]:
         functions = [self._bind_origin(b"")] * len(records)
-        if step.timer_delay_ms is None:
-            operator_indexes, firing_orders = records.get_result_origins()
-            for index in np.flatnonzero(operator_indexes):
-                functions[index] = self._bind_origin(_ORIGIN.pack(operator_indexes[index], firing_orders[index]))
+        operator_indexes, firing_orders = records.get_result_origins()
+        for index in np.flatnonzero(operator_indexes):
+            functions[index] = self._bind_origin(_ORIGIN.pack(operator_indexes[index], firing_orders[index]))
         return functions
 
     def _bind_origin(self, origin: bytes) -> RecordFunction[Any]:

@@ -34,10 +34,6 @@ class CutProposal(msgspec.Struct, array_like=True, gc=False):
     horizon: MergePosition | None
     latest: MergePosition  # of the records that it has read ahead
     series_count: int
-    # The lowest event time of the partitions whose records arrive after later records of other partitions.
-    lagging_time_ms: int | None
-    active_time_ms: int | None  # the same of those that may have buffered records, if there was an outage
-    ends_outage: bool  # a partition delivers records that it had buffered, so the silent ones may have some too
     # The records up to it had arrived when it last looked for new partitions. None if looking again finds no more.
     listed_until: MergePosition | None
     read_ahead: ReadAhead | None
@@ -65,8 +61,6 @@ class CombinedCut(NamedTuple):
     horizon: MergePosition | None
     latest: MergePosition
     series_count: int
-    lagging_time_ms: int | None
-    ends_outage: bool
     listed_until: MergePosition | None
     read_aheads: list[ReadAhead]
 
@@ -89,14 +83,10 @@ decode_confirmation = msgspec.msgpack.Decoder(CutConfirmation).decode
 
 
 def combine_proposals(proposals: Sequence[CutProposal]) -> CombinedCut:
-    ends_outage = any(each.ends_outage for each in proposals)
-    lagging_times_ms = [each.active_time_ms if ends_outage else each.lagging_time_ms for each in proposals]
     return CombinedCut(
         min([each.horizon for each in proposals if each.horizon], default=None),
         max([each.latest for each in proposals]),
         sum([each.series_count for each in proposals]),
-        min([time_ms for time_ms in lagging_times_ms if time_ms is not None], default=None),
-        ends_outage,
         min([each.listed_until for each in proposals if each.listed_until], default=None),
         [each.read_ahead for each in proposals if each.read_ahead],
     )

@@ -189,7 +189,7 @@ class SourceReader:
         self._times.start_epoch(epoch, idle_rule)
         self._refresh_partitions()
 
-    def propose_cut(self, merge_limit_ms: int | None = None, has_in_band_watermarks: bool = False) -> CutProposal:
+    def propose_cut(self, has_in_band_watermarks: bool = False) -> CutProposal:
         """Read ahead. No record overtakes those of a partition that has no index yet."""
         self._has_in_band_watermarks = has_in_band_watermarks
         unavailable = {each.series for each in self.partitions if each.name in self._unavailable}
@@ -204,18 +204,13 @@ class SourceReader:
             self._jump_wait.record_catch_up(time.monotonic())
         if has_in_band_watermarks:
             self._times.record_first_backlog(chain(self.partitions, self._tombstones), self._jump_wait.is_first_backlog)
-        for limit_ms in merge_limit_ms, self._find_backlog_jump_ms(latest) if has_in_band_watermarks else None:
-            if limit_ms is not None and latest.merge_key[0] >= limit_ms:
-                horizon = min(horizon or latest, MergePosition((limit_ms, -1), 0, 0))
-        ends_outage, self._times.ends_outage = self._times.ends_outage, False
-        active = self._times.select_active_partitions(self.partitions)
+            jump_ms = self._find_backlog_jump_ms(latest)
+            if jump_ms is not None and latest.merge_key[0] >= jump_ms:
+                horizon = min(horizon or latest, MergePosition((jump_ms, -1), 0, 0))
         return CutProposal(
             min(filter(None, [horizon, self.get_discovery_horizon()]), default=None),
             latest,
             len({partition.series for partition in self.partitions}),
-            self._times.find_lowest_time_ms(self._times.select_lagging_partitions(active)),
-            self._times.find_lowest_overdue_time_ms(active),
-            ends_outage,
             max(latest, self._latest) if self._detects_changes else None,
             read_ahead,
         )
@@ -225,7 +220,7 @@ class SourceReader:
         if combined.latest != START_POSITION:
             self._latest = combined.latest
         self._read_aheads = combined.read_aheads
-        self._jump_wait.record_cut(combined.end.merge_key[1] < 0, time.monotonic())  # A merge limit counts too.
+        self._jump_wait.record_cut(combined.end.merge_key[1] < 0, time.monotonic())
 
     def get_discovery_horizon(self) -> MergePosition | None:
         """Return a position that precedes the records of the new partitions that this epoch cannot read."""
@@ -258,7 +253,7 @@ class SourceReader:
                     self._offsets[partition.index] = advanced[partition.name] = next_offset
                     if combined or not self._times.has_append_times:
                         self._changed[partition.index] = partition
-            records = self._times.order_records(partitions, result, combined.lagging_time_ms if combined else None)
+            records = self._times.order_records(partitions, result)
             dead_letters = list(result.dead_letters)
         self._update_proofs(advanced)
         unread = [partition for partition in self._unread if partition.get_unread_offsets() > 0]
@@ -454,7 +449,7 @@ class SourceReader:
         else:
             self._read_arrivals(combined)
         if combined.end != START_POSITION:
-            self._times.record_cut(combined, self.partitions)
+            self._times.record_cut(combined)
         return self._merger.take_records(combined.end), combined.horizon is not None
 
     def _read_arrivals(self, combined: CombinedCut) -> None:

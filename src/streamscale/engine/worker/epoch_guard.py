@@ -8,8 +8,6 @@ from typing import NamedTuple
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.worker.memory import MemoryBudget, read_anonymous_bytes
 from streamscale.engine.worker.tasks import Epoch, TaskQueue
-from streamscale.graph.watermark import NO_WATERMARK_MS
-from streamscale.protocol.worker import TimerBacklog
 from streamscale.records.ordering import OrderedBatch
 
 _WINDOW_S = 1.0
@@ -21,9 +19,7 @@ _MIN_REMAINING_FACTOR = 4
 class EpochOverrun(BaseException):
     """It is never raised inside an update of a state store, so the state can be rolled back."""
 
-    def __init__(self, reason: str, timer_backlog: TimerBacklog | None = None) -> None:
-        super().__init__(reason)
-        self.timer_backlog = timer_backlog
+    timer_backlog = None
 
 
 class _Sample(NamedTuple):
@@ -51,10 +47,7 @@ class EpochGuard:
             self._initial_bytes, self._initial_busy_s = read_anonymous_bytes("self"), self.get_busy_s()
             self._window_start = _Sample(time.monotonic(), self._initial_busy_s, step.call_count)
         elif (growth_bytes := read_anonymous_bytes("self") - self._initial_bytes) > self.memory_budget.max_growth_bytes:
-            self._defer_record(step)
             self._abandon_epoch(step, f"allocated {growth_bytes >> 20} MiB for one epoch")
-        elif step.timer_run and time.monotonic() - step.timer_run.started_at_s > self.epoch.command.max_work_s:
-            self._defer_record(step)
         elif remaining_s := self._find_excess_work_s(step, self._window_start):
             self._abandon_epoch(step, f"had {remaining_s:.0f} s of work in flight")
 
@@ -79,15 +72,6 @@ class EpochGuard:
         queued_count = self.tasks.count_queued_records(step.operator_index)
         queued_count = max(queued_count, min(unread_count, self.epoch.done.unread_count))
         return max(0, step.expected_call_count - step.call_count) + queued_count
-
-    def _defer_record(self, step: OperatorStep) -> None:
-        """Raise EpochOverrun if timers are firing before a record, and the watermark can fire them instead."""
-        run, name = step.timer_run, self.epoch.plan.operators[step.operator_index].name
-        if run is None or run.record_ms <= self.epoch.command.released_until_ms.get(name, NO_WATERMARK_MS):
-            return
-        if (target_ms := run.record_ms - (run.last_ms - run.first_ms) // 2) > step.watermark.current.time_ms:
-            reason = f"operator {name!r} had too many due timers before one record"
-            raise EpochOverrun(reason, TimerBacklog(name, run.record_ms, target_ms))
 
     def _abandon_epoch(self, step: OperatorStep, reason: str) -> None:
         """Raise EpochOverrun, unless all calls derive from one source record."""

@@ -110,7 +110,7 @@ class Executor:
         command, index = task.epoch.command, task.operator_index
         start_reading(self._readers, task.epoch, index)
         plan, reader = task.epoch.plan.operators[index], self._readers[index]
-        content = encode_message(reader.propose_cut(command.merge_limits_ms.get(plan.name), bool(plan.step_edges)))
+        content = encode_message(reader.propose_cut(bool(plan.step_edges)))
         for edge in plan.proposal_edges:
             inbox_index = get_proposal_index(edge.operator_index)
             self._send_messages(edge.build_broadcast(command.attempt, command.epoch, inbox_index, content), task.epoch)
@@ -144,7 +144,7 @@ class Executor:
         if plan.name in epoch.plan.in_band_operators:
             self._in_band.advance_watermark(epoch, step, self._tasks.inboxes[epoch.command.epoch, index].broadcasts)
         records = None if index in self._readers else self._take_input(task)
-        step.timer_delay_ms, step.marks_results = plan.timer_delay_ms, plan.marks_results
+        step.marks_results = plan.marks_results
         counters.epoch_count += 1
         step.expected_call_count = len(records or ())
         check_fan_out = None

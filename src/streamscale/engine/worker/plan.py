@@ -9,7 +9,6 @@ from streamscale.engine.event_time.graph_order import (
     find_in_band_operators,
     find_marking_operators,
     find_related_sources,
-    find_timer_delays_ms,
 )
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
@@ -43,8 +42,7 @@ class OperatorPlan:
     # Of a source that merges by event time: where its CutProposal goes, one for each related source.
     proposal_edges: list[Shuffle] = field(default_factory=list)
     step_edges: list[Shuffle] = field(default_factory=list)  # likewise its ReaderSteps, for each InBandOperator
-    timer_delay_ms: int | None = None  # see OperatorStep
-    marks_results: bool = False  # likewise
+    marks_results: bool = False  # see OperatorStep
     is_routed_evenly: bool = False
     runs_ahead: bool = False  # its later epochs go before the earlier ones of the worker's other operators
 
@@ -70,7 +68,7 @@ class WorkerPlan:
         slot_shares = {
             group: get_slot_shares(slots, assignment.shares.get(group)) for group, slots in assignment.placement.items()
         }
-        related_sources, timer_delays_ms = find_related_sources(job), find_timer_delays_ms(job)
+        related_sources = find_related_sources(job)
         branch_ranks, marking_names = compute_branch_ranks(graph), find_marking_operators(job)
         plans: dict[str, OperatorPlan] = {}
         for index, vertex in enumerate(job.vertices):
@@ -84,7 +82,6 @@ class WorkerPlan:
                 weight = len(receivers) * slot_shares[group][slot] or 1.0
                 plans[name] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name], shares, weight)
                 plans[name].is_routed_evenly = "even" in routing[name]
-                plans[name].timer_delay_ms = timer_delays_ms.get(name)
                 plans[name].marks_results = name in marking_names
                 self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):

@@ -12,7 +12,6 @@ from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.event_time.ceilings import FiringCeiling
 from streamscale.cluster.coordinator.event_time.firing import FiringSchedule
 from streamscale.cluster.coordinator.event_time.idleness import SourceActivity
-from streamscale.cluster.coordinator.event_time.timer_waits import TimerWaits
 from streamscale.graph.spec import JobGraph
 from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark, Watermarks
 from streamscale.protocol.worker import EpochDone, EpochWatermark, IdleRule, OriginReport, SourceTime, StartEpoch
@@ -68,7 +67,6 @@ class WatermarkTracker:
         }
         self._idle_sources: dict[str, set[str]] = {}  # by operator: those that do not hold it back
         self._backlogged_origins: set[str] = set()
-        self._limits_ms: dict[str, int] = {}  # by operator: see apply_timer_waits
         self._ceilings: dict[str, FiringCeiling] = {}  # of the operators that have reported an in-band watermark
         # The first report removes the keyed operators that have no timers.
         self._schedules = {
@@ -78,19 +76,6 @@ class WatermarkTracker:
         }
         self._origins = self._find_origins()
         self._committed_at_s = committed.checkpoint_time_s  # until the first epoch is planned
-
-    def apply_timer_waits(self, waits: TimerWaits, now_s: float) -> dict[str, int]:
-        """Limit the watermarks above each operator that waits, and return StartEpoch.merge_limits_ms."""
-        watermarks_ms = {name: schedule.watermark.complete_time_ms for name, schedule in self._schedules.items()}
-        self._limits_ms = {}
-        for name, record_ms in waits.update_limits_ms(watermarks_ms, now_s).items():
-            upstream = set(self._origins[name])
-            for each in reversed(self._schedules):
-                upstream |= self._origins[each] if each in upstream else set()
-            for each in upstream:
-                limit_ms = record_ms if each in self._schedules else record_ms + self._get_max_delay_ms(name)
-                self._limits_ms[each] = min(limit_ms, self._limits_ms.get(each, limit_ms))
-        return {name: limit_ms for name, limit_ms in self._limits_ms.items() if name not in self._schedules}
 
     def plan_epoch(
         self, get_firing_limit: Callable[[str], int], now_s: float, running_epoch_count: int = 0
@@ -113,7 +98,6 @@ class WatermarkTracker:
             if (flush_ms := flush_times_ms.get(name, NO_WATERMARK_MS)) > input_ms:
                 until_ms = int(min([flush_ms, *(complete_times_ms[each] for each in origins)]))
                 input_ms = schedule.get_flush_input_ms(input_ms, until_ms)
-            input_ms = min(input_ms, self._limits_ms.get(name, input_ms))
             planned[name] = schedule.plan_epoch(input_ms, get_firing_limit(name), input_time_s)
             if schedule.has_timers and flush_ms > schedule.input_ms:  # Workers report only the timers near input_ms.
                 planned[name] = msgspec.structs.replace(planned[name], input_ms=flush_ms)
@@ -229,7 +213,7 @@ class WatermarkTracker:
 
     def _is_advancing_in_band(self, operator: str) -> bool:
         """Return whether its records alone advance its watermark. The sources' reports include their next records."""
-        if operator not in self._ceilings or self._idle_sources[operator] or operator in self._limits_ms:
+        if operator not in self._ceilings or self._idle_sources[operator]:
             return False
         reports = [self._activities[source].report for source in self._upstream_sources[operator]]
         has_input = self._ceilings[operator].has_backlog or any(each.has_input for each in reports)
