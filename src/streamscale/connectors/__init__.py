@@ -2,7 +2,8 @@
 
 from streamscale.connectors.files.file_sinks import JsonLinesSink, ParquetSink
 from streamscale.connectors.files.json_lines import JsonLinesSource
+from streamscale.connectors.kafka.sink import KafkaSink
 from streamscale.connectors.kafka.source import KafkaSource
 from streamscale.connectors.postgres.sink import PostgresSink
 
-__all__ = ["JsonLinesSink", "JsonLinesSource", "KafkaSource", "ParquetSink", "PostgresSink"]
+__all__ = ["JsonLinesSink", "JsonLinesSource", "KafkaSink", "KafkaSource", "ParquetSink", "PostgresSink"]

@@ -25,7 +25,7 @@ _UNITS_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
 _ROUNDING_MARGIN = 0.0005
 TIME_FORMATS = ("iso", *_UNITS_PER_SECOND)
 # What a function raises for a value that it cannot handle. Any other exception, such as an OSError, fails the attempt.
-_RECORD_ERRORS = (ValueError, TypeError, LookupError, AttributeError, ArithmeticError, EOFError, RecursionError)
+RECORD_ERRORS = (ValueError, TypeError, LookupError, AttributeError, ArithmeticError, EOFError, RecursionError)
 _DEPTH_REASON = f"the record is nested more than {MAX_NESTING_DEPTH} levels deep"
 
 TimeFormat = Literal["iso", "s", "ms", "us", "ns"]
@@ -62,7 +62,7 @@ class RecordBlock:
                     self.reject_records(reasons)
                     return results
                 reason = describe_error(StopIteration())  # extend took it for the end of values.
-            except _RECORD_ERRORS as error:
+            except RECORD_ERRORS as error:
                 reason = describe_error(error)
             reasons[len(results) + len(reasons)] = reason
 

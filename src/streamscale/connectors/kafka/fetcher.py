@@ -9,9 +9,10 @@ from dataclasses import dataclass, field
 from functools import cache, partial
 from typing import Any, NamedTuple
 
-from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
+from confluent_kafka import Consumer, KafkaError, TopicPartition
 
 from streamscale.api.connectors import InputDeletedError
+from streamscale.connectors.kafka.clients import REQUEST_TIMEOUT_S, describe_kafka_error
 from streamscale.connectors.kafka.history import (
     MessageProof,
     ReadHistory,
@@ -20,7 +21,7 @@ from streamscale.connectors.kafka.history import (
     find_divergence,
     is_other_topic,
 )
-from streamscale.connectors.kafka.monitor import REQUEST_TIMEOUT_S, TopicMonitor
+from streamscale.connectors.kafka.monitor import TopicMonitor
 from streamscale.connectors.kafka.probes import PROBE_CONFIG, MessageProber
 
 MAX_READ_AHEAD_BYTES = 32 << 20
@@ -215,7 +216,9 @@ class TopicFetcher:
         for message in self._consumer.consume(1000, _POLL_TIMEOUT_S):
             error, offset, number = message.error(), message.offset(), message.partition()
             if error is not None and error.code() not in (KafkaError._PARTITION_EOF, *_POSITION_ERROR_CODES):
-                raise KafkaException(error)
+                if error.code() == KafkaError.GROUP_AUTHORIZATION_FAILED:
+                    continue  # The client looks for the coordinator of a group that is not used.
+                raise ConnectionError(f"cannot fetch from Kafka topic {self._topic!r}: {describe_kafka_error(error)}")
             if (buffer := self._buffers.get(number)) is None or number in lost_numbers:
                 continue
             if error is not None:

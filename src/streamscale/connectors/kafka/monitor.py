@@ -8,15 +8,14 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from typing import Any, NamedTuple
 
 from confluent_kafka import OFFSET_INVALID, IsolationLevel, TopicCollection, TopicPartition
-from confluent_kafka.admin import AdminClient, OffsetSpec  # type: ignore[attr-defined]
+from confluent_kafka.admin import OffsetSpec  # type: ignore[attr-defined]
 
+from streamscale.connectors.kafka.clients import REQUEST_TIMEOUT_S, ClientErrors, create_admin_client, query_topic
 from streamscale.connectors.kafka.transactions import TransactionTracker
 from streamscale.error_messages import get_error_message
-from streamscale.redaction import mark_private
 
 REFRESH_INTERVAL_S = 3.0
 UNAVAILABLE_TIMEOUT_S = 120.0
-REQUEST_TIMEOUT_S = 10.0
 _REPLY_TIMEOUT_S = 1.0
 _RETRY_DELAY_S = 0.1
 _MAX_TOPIC_ID_WAIT_FRACTION = 0.1  # of the time. The controller replies, and may be slower than every leader
@@ -37,8 +36,8 @@ class TopicMonitor:
         self.unavailable: dict[int, tuple[float, str]] = {}  # the monotonic time of the first failure, and the cause
         self.transactions = defaultdict[int, TransactionTracker](TransactionTracker)
         self._topic = topic
-        # Unlike a consumer, an admin client by default lets list_topics create a missing topic.
-        self._client: Any = AdminClient({"allow.auto.create.topics": False, **config})
+        self._errors = ClientErrors(config)
+        self._client = create_admin_client(self._errors.config)
         self._isolation_level = IsolationLevel[config.get("isolation.level", "read_committed").upper()]
         self._retries: dict[int, Future[Any]] = {}
         self._executor = ThreadPoolExecutor(1, "kafka-metadata")
@@ -47,7 +46,6 @@ class TopicMonitor:
         self._high_watermarks_due_s = 0.0
         self._topic_id_due_s = 0.0
         self._replaced_at_s: dict[str, float] = {}  # monotonic times, by former topic ID
-        self._client.poll(0)  # Runs the callback for an OAuth token.
         self._metadata = self._query_metadata()
 
     def poll_metadata(self) -> TopicMetadata:
@@ -158,9 +156,9 @@ class TopicMonitor:
         return {partition.partition: request for partition, request in requests.items()}
 
     def _query_metadata(self) -> TopicMetadata:
-        cluster = self._client.list_topics(self._topic, timeout=REQUEST_TIMEOUT_S)
-        if (topic := cluster.topics[self._topic]).error:
-            raise ConnectionError(f"cannot read Kafka topic {self._topic!r}: {mark_private(topic.error.str())}")
+        with self._errors.explain_failure(self._client, f"read Kafka topic {self._topic!r}"):
+            cluster = query_topic(self._client, self._topic)
+        topic = cluster.topics[self._topic]
         leaderless = {number for number, each in topic.partitions.items() if each.leader not in cluster.brokers}
         # librdkafka sends describe_topics only to the controller, so without one the request times out.
         if cluster.controller_id not in cluster.brokers:

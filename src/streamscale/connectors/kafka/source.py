@@ -1,6 +1,5 @@
 """A source that reads records from a Kafka topic."""
 
-import re
 import warnings
 from collections.abc import Callable, Collection, Mapping, Sequence
 from datetime import UTC, datetime
@@ -13,6 +12,7 @@ from streamscale.api.connectors import DELETED_OFFSET, InputDeletedError, Offset
 from streamscale.connectors.extras import require_extra
 from streamscale.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
 from streamscale.connectors.kafka.history import decode_history
+from streamscale.connectors.kafka.message_keys import decode_key
 from streamscale.connectors.record_parsing import RecordBlock, reject_future_times
 from streamscale.errors import InvalidInputError
 from streamscale.records.batch import Key
@@ -31,8 +31,6 @@ _START_BY_OFFSET_RESET: dict[str, Literal["earliest", "latest"]] = {
     **dict.fromkeys(("earliest", "smallest", "beginning", "error"), "earliest"),
     **dict.fromkeys(("latest", "largest", "end"), "latest"),
 }
-# A backslash that would be mistaken for the escape of a byte.
-_AMBIGUOUS_BACKSLASH = re.compile(rb"\\(?=x(?:[89a-f][0-9a-f]|5c))")
 
 
 class KafkaSource(JsonSource):
@@ -245,7 +243,7 @@ class KafkaSource(JsonSource):
         now_ms = self._clock.get_time_ms()
         keys: list[Key] = []
         if self._key is None:
-            keys = [name if (key := message.key()) is None else _decode_key(key) for message in messages]
+            keys = [name if (key := message.key()) is None else decode_key(key) for message in messages]
         times_ms = [time_ms if (time_ms := message.timestamp()[1]) >= 0 else now_ms for message in messages]
         offsets, values = [message.offset() for message in messages], [message.value() for message in messages]
         block = RecordBlock(name, offsets, values, keys, times_ms, list(times_ms) if self._uses_message_time else [])
@@ -301,8 +299,3 @@ class KafkaSource(JsonSource):
 
 def _remove_topic_id(partition: str) -> str:
     return partition.partition("@")[0]
-
-
-def _decode_key(key: bytes) -> str:
-    """Return UTF-8 text unchanged, and other bytes as escapes. Distinct keys give distinct results."""
-    return (_AMBIGUOUS_BACKSLASH.sub(rb"\\x5c", key) if b"\\" in key else key).decode(errors="backslashreplace")
