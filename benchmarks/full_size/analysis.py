@@ -76,7 +76,8 @@ class RunAnalysis:
                 f"{row.start_time_s - self._origin_s:.0f}",
                 *(row.outcome, row.subtasks, f"{row.moved_bytes / 1e9:.1f}", f"{row.duration_s:.1f}", row.phases),
             ]
-            for row in self._tables.get("rescale", ())
+            # The log can repeat a rescale's final record.
+            for row in {row.start_time_s: row for row in self._tables.get("rescale", ())}.values()
         ]
         print_table(["Rescale at", "Outcome", "Subtasks", "GB moved", "Seconds", "Phases"], rows)
         commits, deploys, first_tasks = (self._tables[kind] for kind in ("commit", "deploy", "first_task"))

@@ -57,6 +57,11 @@ class OutputViolations:
     duplicated: int = 0
     reordered: int = 0
     wrong_value: int = 0
+    shared_key_groups: int = 0
+
+    def add_counts(self, other: "OutputViolations") -> None:
+        for name, count in vars(other).items():
+            setattr(self, name, getattr(self, name) + count)
 
 
 @dataclass(kw_only=True)

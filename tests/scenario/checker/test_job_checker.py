@@ -1,6 +1,8 @@
 """The checker must accept the output of a record-at-a-time run, and detect each kind of damage to it."""
 
+import time
 from collections import defaultdict
+from contextlib import closing, nullcontext
 
 import msgspec
 import numpy as np
@@ -9,7 +11,9 @@ import pytest
 from streamscale.checkpoint.manifest import Checkpoint, EpochCut
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.records.batch import Batch, concatenate_batches
+from streamscale.scenario.checker import sequential
 from streamscale.scenario.checker.job_checker import JobChecker
+from streamscale.scenario.checker.pipeline import ChunkPool
 from streamscale.scenario.measurements import OutputViolations
 from streamscale.scenario.synthetic.records import OperatorLogic, compute_digest_terms, generate_events
 from streamscale.scenario.synthetic.source import build_columns
@@ -54,12 +58,13 @@ class RecordedRun:
 
     def find_violations(self, chunk_record_count=10**6):
         violations = OutputViolations()
-        checker = JobChecker(
-            self.job, DURATION_S, lambda part: self.batches[part.info.epoch], violations, chunk_record_count
-        )
-        for checkpoint in self.checkpoints:
-            checker.add_checkpoint(checkpoint)
-        checker.finish()
+        with closing(ChunkPool(violations)) as pool:
+            checker = JobChecker(
+                self.job, DURATION_S, lambda part: self.batches[part.info.epoch], pool, chunk_record_count
+            )
+            for checkpoint in self.checkpoints:
+                checker.add_checkpoint(checkpoint)
+            checker.finish()
         return violations
 
 
@@ -71,6 +76,25 @@ def run(tmp_path):
 @pytest.mark.parametrize("chunk_record_count", [1, 10**6])
 def test_accepts_correct_output(run, chunk_record_count):
     assert run.find_violations(chunk_record_count) == OutputViolations()
+
+
+def test_accepts_correct_output_with_too_many_keys_for_a_row_each(run, monkeypatch):
+    monkeypatch.setattr(sequential, "MAX_DENSE_KEY_COUNT", 1)
+    assert run.find_violations(1) == OutputViolations()
+
+
+@pytest.mark.parametrize("has_error", [False, True])
+def test_chunk_waits_for_the_state_of_a_delayed_or_failing_predecessor(run, monkeypatch, has_error):
+    def generate_first_chunk_last(traffic, log, partitions, starts, counts):
+        if len(starts) and not starts.any():
+            time.sleep(0.2)
+            if has_error:
+                raise MemoryError
+        return generate_events(traffic, log, partitions, starts, counts)
+
+    monkeypatch.setattr(sequential, "generate_events", generate_first_chunk_last)
+    with pytest.raises(MemoryError) if has_error else nullcontext():
+        assert run.find_violations(1) == OutputViolations()
 
 
 def test_accepts_any_order_between_keys(run):

@@ -23,6 +23,7 @@ def build_measurements(run: BenchRun) -> RunMeasurements:
     observed = {name: trace.checkpoints for name, trace in run.traces.items()}
     violations = check_committed_output(run.scenario, run.store, run.shards, observed)
     violations.lost += run.unreadable_record_count
+    violations.shared_key_groups = sum(trace.shared_key_group_count for trace in traces)
     times_s = np.linspace(0, duration_s, int(duration_s / SAMPLE_INTERVAL_S) + 2)
     totals = np.sum([log.get_total_counts(times_s) for trace in traces for log in trace.logs.values()], axis=0)
     gaps = {name: trace.get_commit_gaps(run.drained_s) for name, trace in run.traces.items()}

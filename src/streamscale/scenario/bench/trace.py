@@ -7,6 +7,7 @@ import numpy as np
 from streamscale.checkpoint.manifest import JobCommit, RescaleRecord
 from streamscale.scenario.checker.job_checker import SourcePositions
 from streamscale.scenario.checker.log_checker import CheckpointDigest, digest_checkpoint
+from streamscale.scenario.checker.ownership import count_shared_key_groups
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.keys import Integers
 from streamscale.scenario.model import ScenarioJob
@@ -21,6 +22,7 @@ class JobTrace:
         self.checkpoints: list[CheckpointDigest] = []
         self.parallelisms: list[dict[str, int]] = []  # of each deployment, by forward group
         self.rescales: dict[str, RescaleRecord] = {}
+        self.shared_key_group_count = 0
         self._duration_s = duration_s
         self._positions = SourcePositions(job)
         # (time, each source's committed offsets) at the start, and of each commit that advanced an offset.
@@ -38,6 +40,7 @@ class JobTrace:
             self.parallelisms.append(commit.deployment.assignment.get_parallelism())
         if commit.checkpoint:
             self.checkpoints.append(digest_checkpoint(commit.checkpoint))
+            self.shared_key_group_count += count_shared_key_groups(commit.checkpoint)
             self._positions.apply_checkpoint(commit.checkpoint)
             offsets = self._copy_offsets()
             if any((offsets[name] != previous).any() for name, previous in self._advances[-1][1].items()):

@@ -1,6 +1,7 @@
 """Checks everything that a run's jobs committed, reading it from the checkpoint store."""
 
 from collections.abc import Mapping
+from contextlib import closing
 from functools import partial
 from typing import NamedTuple
 
@@ -14,6 +15,7 @@ from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.records.batch import Batch
 from streamscale.records.encoding import decode_batch
 from streamscale.scenario.checker.job_checker import JobChecker
+from streamscale.scenario.checker.pipeline import ChunkPool
 from streamscale.scenario.measurements import OutputViolations
 from streamscale.scenario.model import Scenario
 from streamscale.storage.base import CorruptObjectError, ObjectNotFoundError, ObjectStore
@@ -43,18 +45,19 @@ def check_committed_output(
         jobs = [job for job in scenario.jobs if shards[job.name] == shard]
         chunk_record_count = max(SHARD_CHUNK_RECORD_COUNT // len(jobs), MIN_JOB_CHUNK_RECORD_COUNT)
         read_batch = partial(_read_batch, store)
-        checkers = {
-            job.name: JobChecker(job, scenario.table.duration_s, read_batch, violations, chunk_record_count)
-            for job in jobs
-        }
         missing = {job.name: set(observed[job.name]) for job in jobs}
-        for commit in CommitReader(store, shard).read_commits():
-            if commit.checkpoint and commit.job in checkers:
-                missing[commit.job].discard(digest_checkpoint(commit.checkpoint))
-                checkers[commit.job].add_checkpoint(commit.checkpoint)
-        for name, checker in checkers.items():
-            checker.finish()
-            violations.lost += sum(max(1, digest.record_count) for digest in missing[name])
+        with closing(ChunkPool(violations)) as pool:
+            checkers = {
+                job.name: JobChecker(job, scenario.table.duration_s, read_batch, pool, chunk_record_count)
+                for job in jobs
+            }
+            for commit in CommitReader(store, shard).read_commits():
+                if commit.checkpoint and commit.job in checkers:
+                    missing[commit.job].discard(digest_checkpoint(commit.checkpoint))
+                    checkers[commit.job].add_checkpoint(commit.checkpoint)
+            for checker in checkers.values():
+                checker.finish()
+        violations.lost += sum(max(1, digest.record_count) for digests in missing.values() for digest in digests)
     return violations
 
 

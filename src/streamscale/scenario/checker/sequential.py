@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from streamscale.graph.key_groups import Hashes, mix_integers
 from streamscale.graph.watermark import FIRING_HASH_BITS, Watermark, Watermarks, compute_firing_order
 from streamscale.records.branch_ranks import compute_branch_ranks
+from streamscale.scenario.checker.pipeline import StateTurns
 from streamscale.scenario.keys import Integers
 from streamscale.scenario.model import ScenarioJob
 from streamscale.scenario.synthetic.records import OperatorLogic, compute_digest_terms, generate_events
@@ -23,6 +24,9 @@ from streamscale.scenario.traffic import AppendLog
 # above all of those, a window result's time.
 EPOCH_SHIFT = 42
 WINDOW_RANK = 1 << (EPOCH_SHIFT - 1)
+# With at most this many keys, and at most as many as events, a keyed operator has a row for each key from the start.
+# An insertion copies all rows.
+MAX_DENSE_KEY_COUNT = 1 << 26
 
 
 class Epoch(NamedTuple):
@@ -63,13 +67,14 @@ def order_by_key(keys: Integers) -> Integers:
 
 
 class _KeyStates:
-    """The counters of the keys seen so far, sorted by key."""
+    """The counters of the keys seen so far, sorted by key. With dense_key_count, a key is the index of its row."""
 
-    def __init__(self) -> None:
+    def __init__(self, dense_key_count: int = 0) -> None:
+        self._is_dense = dense_key_count > 0
         self.keys = np.zeros(0, np.int64)
-        self.counts = np.zeros(0, np.int64)
-        self.digests = np.zeros(0, np.uint64)
-        self.totals = np.zeros(0, np.uint64)
+        self.counts = np.zeros(dense_key_count, np.int64)
+        self.digests = np.zeros(dense_key_count, np.uint64)
+        self.totals = np.zeros(0, np.uint64)  # only windows use them
 
     def apply_records(self, logic: OperatorLogic, records: Records) -> Hashes:
         """Update the keys of records, which must not be empty, and return each record's output value."""
@@ -78,7 +83,7 @@ class _KeyStates:
         is_first = np.append(True, keys[1:] != keys[:-1])
         firsts, key_numbers = np.flatnonzero(is_first), np.cumsum(is_first) - 1
         lasts = np.append(firsts[1:], len(keys)) - 1
-        rows = self._find_rows(keys[firsts])
+        rows = keys[firsts] if self._is_dense else self._find_rows(keys[firsts])
         positions = np.arange(len(keys)) + (self.counts[rows] - firsts)[key_numbers]
         sums = np.append(np.uint64(0), np.cumsum(compute_digest_terms(records.values[order], positions)))
         values = sums[1:] + (self.digests[rows] - sums[firsts])[key_numbers]
@@ -88,7 +93,8 @@ class _KeyStates:
             is_preloaded = logic.table.preload_state and logic.table.kind == "keyed"
             initial_bytes = logic.compute_payload_bytes(keys, read_positions, is_preloaded)
             values += initial_bytes ^ logic.get_rewrite_masks(read_positions, values)
-        self.totals[rows] += np.add.reduceat(values, firsts)
+        if logic.table.kind == "window":
+            self.totals[rows] += np.add.reduceat(values, firsts)
         unsorted_values = np.empty(len(keys), np.uint64)
         unsorted_values[order] = values
         return unsorted_values
@@ -109,26 +115,36 @@ class SequentialRun:
         self._logs = logs
         self._branch_ranks = compute_branch_ranks(job.graph)
         self._logics = {name: OperatorLogic(job, name) for name in job.operators}
-        self._states: dict[str, _KeyStates] = defaultdict(_KeyStates)
+        event_count = sum(int(log.get_end_offsets(log.duration_s).sum()) for log in logs.values())
+        max_dense_count = min(MAX_DENSE_KEY_COUNT, event_count)
+        self._states = {
+            name: _KeyStates(job.key_counts[name] if job.key_counts[name] <= max_dense_count else 0)
+            for name, table in job.operators.items()
+            if table.kind == "keyed"
+        }
         self._windows: dict[str, dict[int, _KeyStates]] = defaultdict(dict)
-        self._watermarks: Watermarks = {}
-        # Records that reached a window after the watermark had closed it.
-        self.late_record_count = 0
 
-    def run_epochs(self, epochs: Sequence[Epoch]) -> dict[str, Records]:
-        """Continue the run, and return what each sink receives."""
+    def run_epochs(
+        self, epochs: Sequence[Epoch], previous_watermarks: Watermarks, turns: StateTurns
+    ) -> tuple[dict[str, Records], int]:
+        """Continue the run. Return what each sink receives, and the number of records that reached a closed window."""
         # watermarks[i] are those before epoch i.
-        watermarks = [self._watermarks, *(epoch.watermarks for epoch in epochs)]
-        self._watermarks = watermarks[-1]
+        watermarks = [previous_watermarks, *(epoch.watermarks for epoch in epochs)]
+        late_count = 0
         outputs, paths = self._read_sources(epochs), defaultdict[str, _Paths](dict)
         for name, table in self._job.operators.items():
             logic = self._logics[name]
             records, paths[name] = self._merge_inputs(name, outputs, paths)
             records = records._replace(keys=logic.get_keys(records.keys, records.ids))
-            if table.kind == "keyed" and len(records.keys):
-                records = records._replace(values=self._states[name].apply_records(logic, records))
+            if table.kind == "keyed":
+                with turns.take_turn(name):
+                    if len(records.keys):
+                        records = records._replace(values=self._states[name].apply_records(logic, records))
             if table.kind == "window":
-                records = self._run_window(logic, records, [each.get(name, Watermark()) for each in watermarks])
+                with turns.take_turn(name):
+                    own_watermarks = [each.get(name, Watermark()) for each in watermarks]
+                    records, window_late_count = self._run_window(logic, records, own_watermarks)
+                late_count += window_late_count
                 paths[name] = {(name, 0): np.ones(len(records.ids), np.int64)}
             elif table.kind != "sink":
                 indexes, ids = logic.select_outputs(records.ids, records.times_ms)
@@ -136,7 +152,7 @@ class SequentialRun:
                 if indexes is not None:
                     paths[name] = {level: column[indexes] for level, column in paths[name].items()}
             outputs[name] = records
-        return {name: outputs[name] for name, table in self._job.operators.items() if table.kind == "sink"}
+        return {name: outputs[name] for name, table in self._job.operators.items() if table.kind == "sink"}, late_count
 
     def _merge_inputs(self, name: str, outputs: dict[str, Records], paths: dict[str, _Paths]) -> tuple[Records, _Paths]:
         """Return the operator's input, sorted by rank and then by path."""
@@ -173,14 +189,13 @@ class SequentialRun:
             outputs[name] = Records(ranks, keys, times_ms, ids, ids, ids)
         return outputs
 
-    def _run_window(self, logic: OperatorLogic, records: Records, watermarks: list[Watermark]) -> Records:
+    def _run_window(self, logic: OperatorLogic, records: Records, watermarks: list[Watermark]) -> tuple[Records, int]:
         watermarks = list(accumulate(watermarks, max))
         watermarks_ms, hash_bounds = np.array(watermarks, np.int64).T
         size_ms = round(logic.table.window_s * 1000)
         windows = self._windows[logic.table.name]
         ends_ms = records.times_ms - records.times_ms % size_ms + size_ms
         on_time = np.flatnonzero(ends_ms > watermarks_ms[records.ranks >> EPOCH_SHIFT])
-        self.late_record_count += len(ends_ms) - len(on_time)
         if len(on_time):
             order = on_time[order_by_key(ends_ms[on_time])]
             for indexes in np.split(order, np.flatnonzero(np.diff(ends_ms[order])) + 1):
@@ -202,4 +217,4 @@ class SequentialRun:
             results.append(Records(ranks, keys, times_ms, ids, totals, ids))
             if end_ms <= watermarks[-1].complete_time_ms:
                 del windows[end_ms]
-        return concatenate_records(results)
+        return concatenate_records(results), len(ends_ms) - len(on_time)
