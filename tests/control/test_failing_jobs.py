@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import Bounds, JobSettings
-from tests.control.test_loop import STARTUP_S, start_cluster
+from tests.support.fake_cluster import STARTUP_S, start_cluster
 
 
 @pytest.fixture

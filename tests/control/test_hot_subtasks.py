@@ -7,7 +7,7 @@ from streamscale.control.hot_subtasks import HotSubtaskTracker
 from streamscale.control.views import JobView
 from streamscale.graph.assignment import Slot
 from streamscale.graph.balancing import KeyGroupStats, build_assignment
-from tests.control.test_loop import GRAPH
+from tests.support.fake_cluster import GRAPH
 
 SLOTS = tuple(Slot(node_id, 0) for node_id in "abc")
 VIEW = JobView("job", GRAPH, JobSettings(), {"events": SLOTS})

@@ -1,4 +1,4 @@
-from tests.control.test_loop import start_cluster
+from tests.support.fake_cluster import start_cluster
 
 
 def test_scale_down_to_an_external_limit_is_not_withdrawn():

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.control.test_loop import start_cluster
+from tests.support.fake_cluster import start_cluster
 
 
 @pytest.mark.xfail(reason="A drain waits for a slow job's epochs", strict=True, raises=AssertionError)

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.control.test_loop import STARTUP_S, start_cluster
+from tests.support.fake_cluster import STARTUP_S, start_cluster
 
 WAITING_DRAIN = pytest.mark.xfail(reason="A drain waits silently for capacity", strict=True, raises=AssertionError)
 

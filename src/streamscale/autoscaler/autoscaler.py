@@ -20,6 +20,7 @@ from streamscale.autoscaler.constrain import (
 )
 from streamscale.autoscaler.damp import damp_sizes
 from streamscale.autoscaler.decision import Decision, Environment, Headroom, Hold, OperatorExplanation, Parallelism
+from streamscale.autoscaler.drain import forecast_drain_ratio
 from streamscale.autoscaler.estimate import restore_estimate, update_estimate
 from streamscale.autoscaler.explanation import describe_constraint, explain_operators
 from streamscale.autoscaler.flink_rules import FlinkRulesPolicy
@@ -54,6 +55,8 @@ class JobAutoscaler:
         self._measured_groups: Groups = {}
         self._is_measured = False
         self._metrics: JobMetrics | None = None
+        self._freshness_s = 0.0  # the last that was reported
+        self._input_time_s = math.inf  # of the last sample in which the job was fresh or its sources had advanced
         # The last decision, if it changed nothing and no sample was added since.
         self._steady_decision: Decision | None = None
 
@@ -83,6 +86,9 @@ class JobAutoscaler:
     def observe_metrics(self, metrics: JobMetrics, parallelism: Parallelism) -> None:
         """Add a sample taken at parallelism. Any interval works. metrics is kept, so do not modify it afterwards."""
         config, previous, self._metrics = self._config, self._metrics, metrics
+        self._freshness_s = metrics.freshness_s
+        if metrics.freshness_s <= config.slack_s or not previous or self._has_read_input(previous, metrics):
+            self._input_time_s = metrics.time_s
         if (
             self._steady_decision
             and previous
@@ -104,6 +110,7 @@ class JobAutoscaler:
 
     def observe_freshness(self, time_s: float, freshness_s: float) -> None:
         """Count the time over the freshness target of a job that may report no metrics, as when it fails."""
+        self._freshness_s = freshness_s
         if time_s == self._risk.freshness.time_s:
             return
         metrics = JobMetrics(time_s, 0, 0, {}, freshness_s=freshness_s)
@@ -161,6 +168,23 @@ class JobAutoscaler:
         )
         return self._add_spike(decision, size)
 
+    def is_late(self) -> bool:
+        """Return whether the last reported freshness or backlog exceeds the freshness target."""
+        return max(self._freshness_s, self._estimate.get_lag_s()) > self._config.settings.freshness_target_s
+
+    def forecast_stall_slots(self) -> float:
+        """Return the slots that a job that reads no input will need for its backlog, or 0 if it reads input."""
+        config, headroom = self._config, self._headroom
+        stall_s = self._risk.freshness.time_s - self._input_time_s
+        if stall_s <= config.settings.freshness_target_s or config.settings.policy == "flink-rules":
+            return 0.0
+        ratio = forecast_drain_ratio(config, self._estimate, headroom, self._freshness_s)
+        slots = [
+            min(ratio * group.load_slots / headroom.target_utilization, config.bounds[name][1])
+            for name, group in self._measured_groups.items()
+        ]
+        return min(sum(slots), config.settings.slot_quota or math.inf)
+
     def get_headroom(self) -> Headroom:
         return self._headroom
 
@@ -184,6 +208,14 @@ class JobAutoscaler:
             estimate=self._estimate, damping=self._damping, risk=self._risk, job_version=self._job_version
         )
         return msgspec.json.encode(state)
+
+    def _has_read_input(self, previous: JobMetrics, metrics: JobMetrics) -> bool:
+        """The counters restart in each attempt and generation."""
+        counts = [
+            sum([each.operators[name].records_in for name in self._config.graph.sources if name in each.operators])
+            for each in (previous, metrics)
+        ]
+        return 0 < counts[1] != counts[0]
 
     def _has_usable_metrics(self, now_s: float) -> bool:
         """Return whether the metrics are complete and recent, and every rate and cost has been measured once."""

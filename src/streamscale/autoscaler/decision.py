@@ -44,6 +44,8 @@ Constraint = Literal[
     "missing_metrics",
     "policy",
 ]
+_SERIAL_CONSTRAINTS = ("hot_key", "partition_backlog", "external_limit")
+_BOUND_CONSTRAINTS = ("max_parallelism", "partition_count", "slot_quota")
 
 
 class Environment(msgspec.Struct, frozen=True):
@@ -146,6 +148,16 @@ class Decision(msgspec.Struct, frozen=True):
     is_catching_up: bool = False  # a backlog is draining, which the pause of an optional migration would prolong
     headroom: Headroom = Headroom()
     spike: Spike | None = None  # for the spare pool
+
+    @property
+    def is_limited(self) -> bool:
+        """Whether a bottleneck cannot grow, so that more capacity would not shorten a backlog."""
+        limit = self.headroom.max_utilization
+        return any(
+            group.constraint in _SERIAL_CONSTRAINTS
+            or (group.constraint in _BOUND_CONSTRAINTS and group.utilization > limit)
+            for group in self.groups.values()
+        )
 
     def get_parallelism(self) -> Parallelism:
         return {name: group.parallelism for name, group in self.groups.items()}

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from streamscale.autoscaler.capacity import GroupCapacity
 from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
+from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.loads import GroupLoads, compute_loads
 from streamscale.autoscaler.samples import Observation
@@ -41,8 +42,7 @@ def plan_drain(
         return Drain(dict.fromkeys(loads, 0.0), 0.0, headroom.saturation)
     if any(capacity.estimate.detector.limit for capacity in capacities.values()):
         return None
-    # Added capacity idles for about one lead time, so a shorter drain would cost more than it shortens the lateness.
-    planned_s = min(estimate.get_lead_s(config) + config.slack_s, DRAIN_FACTOR * config.slack_s)
+    planned_s = _get_planned_drain_s(config, estimate)
     planned_s = max(planned_s, *[cost.known_warm_up.get_drain_s() for cost in estimate.operators.values()])
     planned_s = drain_s = max(planned_s, DRAIN_FACTOR * estimate.get_rescale_cost(config)[1])
     unread_share = 1 - STEADY_LAG_S / lag_s
@@ -65,6 +65,21 @@ def plan_drain(
     if required_share and measured.duration_s >= MIN_MEASURED_S:
         saturation = min(max(measured.value, headroom.target_utilization), saturation)
     return Drain({name: each_s / drain_s for name, each_s in work_s.items()}, required_share, saturation)
+
+
+def forecast_drain_ratio(config: JobConfig, estimate: Estimate, headroom: Headroom, lag_s: float) -> float:
+    """Return the multiple of its steady slots that a stalled job will need once nodes that are requested now are ready.
+
+    The job is assumed to resume at once. The result is 1 if its headroom clears lag_s before that time.
+    """
+    speedup = headroom.saturation / headroom.target_utilization
+    remaining_s = lag_s - config.settings.freshness_target_s - estimate.get_lead_s(config) * (speedup - 1)
+    return min(max((1 + remaining_s / _get_planned_drain_s(config, estimate)) / speedup, 1.0), MAX_DRAIN_RATIO)
+
+
+def _get_planned_drain_s(config: JobConfig, estimate: Estimate) -> float:
+    """Added capacity idles for about one lead time, so a shorter drain would cost more than it gains."""
+    return min(estimate.get_lead_s(config) + config.slack_s, DRAIN_FACTOR * config.slack_s)
 
 
 def _compute_late_share(config: JobConfig, estimate: Estimate, observation: Observation) -> float:

@@ -29,7 +29,8 @@ class SlowNodeObserver:
             node = ledger.nodes[node_id]
             # It takes 1 / speed such nodes to do the work of its replacement.
             cost = cycle.node_request_cost - horizon_s * node.capacity.slot_count * (1 / speed - 1)
-            if cost < 0 and remaining_count and node.footprints:
+            is_needed = node.is_usable and any(job.autoscaler.is_late() for job in cycle.list_jobs(node))
+            if cost < 0 and remaining_count and node.footprints and not is_needed:
                 remaining_count -= 1
                 reason = f"Node {node_id} stays at {speed:.0%} of normal speed and is replaced."
                 moves = [

@@ -121,6 +121,12 @@ class ManagedJob:
         return self.decision is not None and self.decision.is_urgent
 
     @property
+    def is_automatic(self) -> bool:
+        """Whether the policy may change the job's parallelism."""
+        settings = self.view.settings
+        return not (settings.paused or settings.advisory or settings.policy == "static")
+
+    @property
     def lacks_metrics(self) -> bool:
         return self.decision is not None and self.decision.deferral in ("incomplete_metrics", "stale_metrics")
 

@@ -121,6 +121,7 @@ class ControlLoop:
                 self._changed_jobs.add(name)
             if job.decision:
                 self.provisioner.record_decision(name, job.decision)
+            self.provisioner.claims.record_evaluation(job, now_s)
             self._planned_growth_slots[name] = get_total_slots(job.get_planned_demand()) - get_total_slots(job.demand)
             if needs_resizing(job):
                 self._resizing_jobs.add(name)
@@ -145,7 +146,9 @@ class ControlLoop:
             refusals = self._plan_moves(cycle)
         billed_node_ids = {node.node_id for node in nodes if now_s >= node.requested_at_s + self.settings.min_billing_s}
         releasable_node_ids = set() if cycle.deferred_starts else billed_node_ids
-        self._surplus.release_nodes(cycle, releasable_node_ids, sum(self._planned_growth_slots.values()))
+        if not self.settings.are_requests_failing:
+            growth_slots = sum(self._planned_growth_slots.values()) + self.provisioner.claims.usable_slots
+            self._surplus.release_nodes(cycle, releasable_node_ids, growth_slots)
         for name in self._pending_jobs | cycle.pending.keys():
             self.jobs[name].set_pending(name in cycle.pending, now_s)
         self._pending_jobs = set(cycle.pending)

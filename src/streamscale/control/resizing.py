@@ -133,8 +133,7 @@ def _get_requested_move(job: ManagedJob, allow_catch_up: bool) -> Move | None:
             count = min(max(view.manual_parallelism.get(name, current.parallelism), minimum), maximum)
             demand[name] = msgspec.structs.replace(current, parallelism=count, is_divisible=False)
         return Move(job, "manual", "A user set the parallelism.", demand)
-    is_automatic = not (view.settings.paused or view.settings.advisory or view.settings.policy == "static")
-    is_reclaimed = is_automatic and not allow_catch_up and has_catch_up_subtasks(job)
+    is_reclaimed = job.is_automatic and not allow_catch_up and has_catch_up_subtasks(job)
     if decision is None or not (decision.action == "rescale" or is_reclaimed):
         return None
     end_s = decision.time_s + RESCALE_OVERHEAD_S

@@ -22,6 +22,7 @@ class ClusterSettings(msgspec.Struct, frozen=True):
     min_spare_slots: int = 0
     can_replace_nodes: bool = True  # False if a new node is unlikely to be better than a slow one
     max_slot_count: int | None = None  # of the cluster at max_nodes, if its nodes can differ from node_capacity
+    are_requests_failing: bool = False  # True from a failed node request until a requested node becomes ready
 
 
 class NodeView(msgspec.Struct, frozen=True):

@@ -167,6 +167,8 @@ class _Search:
         )
         yield from itertools.islice(fragments, missing_count)
         yield from node_filter.iterate_best_fit(ledger, largest_slots)
+        slow_nodes = (node for node in map(ledger.nodes.__getitem__, sorted(ledger.speeds)) if node.is_slow)
+        yield from (node for node in slow_nodes if node.is_usable and node_filter.accepts_node(node))
 
     def _list_emptiest_nodes(self) -> list[LedgerNode]:
         """Return, for each size of subtask, the least loaded nodes whose disks hold it."""

@@ -13,6 +13,8 @@ from streamscale.scheduler.demand import ROUNDING_TOLERANCE, WORKER_MEMORY_BYTES
 
 # A node below this speed gets new subtasks only if no other node can take them, and is replaced if it stays there.
 SLOW_NODE_SPEED = 0.7
+# A node below this speed is of no use even to a job that is late.
+MIN_USABLE_SPEED = 0.35
 
 
 class _IndexKey(NamedTuple):
@@ -37,6 +39,10 @@ class LedgerNode:
     @property
     def is_slow(self) -> bool:
         return self.speed < SLOW_NODE_SPEED
+
+    @property
+    def is_usable(self) -> bool:
+        return not self.is_cordoned and self.speed >= MIN_USABLE_SPEED
 
     @property
     def accepts_subtasks(self) -> bool:

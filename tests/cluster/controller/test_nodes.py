@@ -320,3 +320,17 @@ async def test_drained_agent_that_restarts_before_its_release_rejoins(start_pool
         await wait_until_async(lambda: not get_states(manager))
         manager.request_nodes(3, (), time.time())
         assert sorted(manager.nodes) == list(expected_ids)
+
+
+async def test_machine_that_returns_after_its_stop_command_is_drained(tmp_path):
+    provider = RecordingProvider()
+    async with start_manager(tmp_path, provider) as manager:
+        await register_agent(provider, "node")
+        await wait_until_async(lambda: get_states(manager) == {"node": "ready"})
+        [entry] = await provider.metadata.list_entries(NODE_PREFIX)
+        await provider.metadata.delete(entry.key, entry.revision)
+        await wait_until_async(lambda: get_states(manager) == {"node": "lost"})
+        await wait_until_async(lambda: not get_states(manager, [], 3600))
+        await register_agent(provider, "node")
+        await wait_until_async(lambda: get_states(manager) == {"node": "draining"})
+        assert [view.is_draining for view in manager.get_views()] == [True]

@@ -75,6 +75,10 @@ class AllocationStore:
     def record_release(self, node: HeldNode) -> None:
         self._released[node.allocation.key] = node
 
+    def was_released(self, node_id: str) -> bool:
+        """Return whether a node with node_id was released within LEDGER_RETENTION_S."""
+        return any(node.allocation.node_id == node_id for node in self._released.values())
+
     def build_ledger(self, held_nodes: Iterable[HeldNode]) -> list[NodeLedgerEntry]:
         allocations = [node.allocation for node in (*self._released.values(), *held_nodes)]
         return [

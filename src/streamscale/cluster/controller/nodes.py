@@ -108,6 +108,7 @@ class NodeManager:
             config.min_spare_slots,
             can_replace_nodes,
             max_slot_count,
+            self._failure_count > 0,
         )
 
     def get_views(self) -> list[NodeView]:
@@ -180,11 +181,9 @@ class NodeManager:
             self.nodes.setdefault(node_id, HeldNode(Allocation(node_id, now_s), is_release_requested=True))
         for node_id in self._agents.keys() - self.nodes.keys():
             if node_id in used_node_ids or not self._provider.is_pool:
-                logger.info("adopting node", node_id=node_id)
-                self.nodes[node_id] = HeldNode(Allocation(node_id, now_s))
+                self._adopt_node(node_id, now_s)
         for node_id in set(self._provider.list_node_ids()) - self.nodes.keys():
-            logger.info("adopting machine", node_id=node_id)
-            self.nodes[node_id] = HeldNode(Allocation(node_id, now_s))
+            self._adopt_node(node_id, now_s)
         for node_id in self._list_withheld_agents() - self._idle_releases.keys():
             if node_id not in used_node_ids and (node_id not in self.nodes or self.nodes[node_id].state == "starting"):
                 self._idle_releases[node_id] = self._tasks.create_task(self._release_idle_agent(self._agents[node_id]))
@@ -217,6 +216,12 @@ class NodeManager:
                 held.operation = self._tasks.create_task(self.allocations.save_allocation(held, is_draining=True))
         self._used_node_ids = used_node_ids
         self._is_growth_blocked = self._compute_is_growth_blocked(used_node_ids, now_s)
+
+    def _adopt_node(self, node_id: str, now_s: float) -> None:
+        """A machine that returns after the provider was told to stop it can stop at any time, so it is drained."""
+        is_stopping = not self._provider.is_pool and self.allocations.was_released(node_id)
+        logger.info("adopting node", node_id=node_id, is_stopping=is_stopping)
+        self.nodes[node_id] = HeldNode(Allocation(node_id, now_s, is_draining=is_stopping))
 
     def _list_idle_agents(self) -> list[str]:
         node_ids = self._agents.keys() - self.nodes.keys()

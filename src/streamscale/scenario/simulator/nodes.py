@@ -19,6 +19,7 @@ class NodePool:
         self.views: dict[str, NodeView] = {}  # the nodes that the controller sees
         self.indexes: dict[str, int] = {}  # positions in intervals, for every node ever requested
         self.intervals: list[NodeInterval] = []
+        self.are_requests_failing = False
         self._random = random.Random(derive_seed(scenario.table.seed, "provisioning"))
 
     def add_node(self, is_ready: bool) -> NodeView:
@@ -32,6 +33,8 @@ class NodePool:
         now_s = self._clock.now_s
         if self._random.random() >= self._scenario.get_provisioning_failure_share(now_s):
             self._clock.call_at(now_s + self._settings.node_startup_s, partial(self._set_ready, self.add_node(False)))
+        else:
+            self.are_requests_failing = True
 
     def release_node(self, node_id: str) -> None:
         self.views.pop(node_id, None)
@@ -48,3 +51,4 @@ class NodePool:
     def _set_ready(self, view: NodeView) -> None:
         if self.intervals[self.indexes[view.node_id]].released_s is None:
             self.views[view.node_id] = msgspec.structs.replace(view, is_ready=True)
+            self.are_requests_failing &= view.is_ready

@@ -1,0 +1,105 @@
+"""The capacity that jobs claim beyond their placements. A claim outlasts the cycles in which a job has no move."""
+
+import math
+from dataclasses import dataclass
+
+from streamscale.autoscaler.decision import Decision
+from streamscale.autoscaler.drain import MAX_DRAIN_RATIO
+from streamscale.autoscaler.holds import compute_budget_s
+from streamscale.control.cycle import Cycle
+from streamscale.control.job import ManagedJob
+from streamscale.graph.assignment import get_node_ids
+
+MIN_CLAIM_S = 2.0  # about two evaluations of a job
+
+
+@dataclass(slots=True)
+class _Claim:
+    renewed_at_s: float  # when the job became late, or last asked for more capacity
+    required_slots: float = 0.0  # the job's total, as of its last usable decision
+    awaited_slots: float = 0.0  # of the empty and new nodes of its last pending move
+
+
+class Claims:
+    """A job has a claim while it is late or waits for nodes, and while it then recovers or is rescaled."""
+
+    def __init__(self) -> None:
+        # The sums over all claims, beyond the placements and pending moves of the last cycle.
+        self.missing_slots = 0.0  # nodes are requested for these
+        self.usable_slots = 0.0  # empty nodes are kept for these; at least missing_slots
+        self.late_jobs: set[str] = set()
+        self._claims: dict[str, _Claim] = {}
+
+    def record_evaluation(self, job: ManagedJob, now_s: float) -> None:
+        name = job.view.name
+        if not job.autoscaler.is_late():
+            self.late_jobs.discard(name)
+        elif name not in self.late_jobs:
+            self.late_jobs.add(name)
+            self._claims.setdefault(name, _Claim(now_s)).renewed_at_s = now_s
+
+    def remove_job(self, name: str) -> None:
+        self.late_jobs.discard(name)
+        self._claims.pop(name, None)
+
+    def update_claims(self, cycle: Cycle) -> None:
+        """Call it once the accepted moves have begun, while the pending ones are in the ledger."""
+        now_s, self.missing_slots, self.usable_slots = cycle.now_s, 0.0, 0.0
+        # A job that does not use its claim, as when it keeps failing, holds no node for longer than this.
+        timeout_s = max(compute_budget_s(cycle.settings.node_startup_s), MIN_CLAIM_S)
+        for name in sorted(self._claims.keys() | cycle.pending.keys() | self.late_jobs):
+            job, claim = cycle.jobs[name], self._claims.setdefault(name, _Claim(now_s))
+            is_deciding = job.view.is_running and not job.view.pending_placement and not job.lacks_metrics
+            self._update_claim(cycle, job, claim, is_deciding)
+            is_late, age_s = name in self.late_jobs, now_s - claim.renewed_at_s
+            if age_s >= (timeout_s if is_late or not is_deciding else MIN_CLAIM_S):
+                if not is_late:
+                    del self._claims[name]
+                continue
+            if is_deciding and age_s >= MIN_CLAIM_S:
+                claim.awaited_slots = 0.0
+            held_slots = _sum_held_slots(cycle, name)
+            missing_slots = usable_slots = 0.0
+            if is_late and job.is_automatic and job.decision and not job.decision.is_limited:
+                missing_slots = max(claim.required_slots, job.autoscaler.forecast_stall_slots()) - held_slots
+                usable_slots = _count_usable_slots(job, job.decision) - held_slots
+            self.missing_slots += max(0.0, missing_slots)
+            self.usable_slots += max(
+                0.0, missing_slots, usable_slots, 0.0 if name in cycle.pending else claim.awaited_slots
+            )
+
+    def _update_claim(self, cycle: Cycle, job: ManagedJob, claim: _Claim, is_deciding: bool) -> None:
+        name, decision = job.view.name, job.decision
+        if decision and decision.is_measured and (name in cycle.pending or (is_deciding and job.is_decision_current)):
+            # A larger rise may be a burst, for which only pending moves request nodes, in steps.
+            slots = sum([min(each.reserved_slots, each.parallelism) for each in decision.groups.values()])
+            claim.required_slots = min(slots, MAX_DRAIN_RATIO * sum(job.parallelism.values()))
+        if pending := cycle.pending.get(name):
+            nodes = [cycle.ledger.nodes[key] for key in get_node_ids(pending.steps[-1].placement)]
+            own_ids = get_node_ids(job.current.placement)
+            claim.renewed_at_s = cycle.now_s
+            claim.awaited_slots = sum(
+                [
+                    each.capacity.slot_count
+                    for each in nodes
+                    if len(each.footprints) == 1 and each.node_id not in own_ids
+                ]
+            )
+        if name in cycle.underprovisioned_jobs:
+            claim.renewed_at_s = cycle.now_s
+
+
+def _sum_held_slots(cycle: Cycle, name: str) -> float:
+    """Return the job's reservations, without those that exceed the capacity of their nodes."""
+    held_slots = 0.0
+    for node_id, footprint in cycle.ledger.get_footprints(name).items():
+        if (node := cycle.ledger.nodes.get(node_id)) and footprint.final_slots and not node.is_cordoned:
+            fraction = min(1.0, node.capacity.slot_count / node.total.final_slots)
+            held_slots += footprint.final_slots * fraction * node.speed
+    return held_slots
+
+
+def _count_usable_slots(job: ManagedJob, decision: Decision) -> float:
+    """Return the slots that the policy would give to job for a large backlog."""
+    load_slots = sum([group.load_slots for group in decision.groups.values()])
+    return min(MAX_DRAIN_RATIO * load_slots / job.target_utilization, job.view.settings.slot_quota or math.inf)
