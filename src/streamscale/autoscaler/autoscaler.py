@@ -175,7 +175,7 @@ class JobAutoscaler:
     def forecast_stall_slots(self) -> float:
         """Return the slots that a job that reads no input will need for its backlog, or 0 if it reads input."""
         config, headroom = self._config, self._headroom
-        stall_s = self._risk.freshness.time_s - self._input_time_s
+        stall_s = (self._risk.freshness.time_s or 0.0) - self._input_time_s
         if stall_s <= config.settings.freshness_target_s or config.settings.policy == "flink-rules":
             return 0.0
         ratio = forecast_drain_ratio(config, self._estimate, headroom, self._freshness_s)

@@ -116,7 +116,7 @@ class Provisioner:
         usable_nodes.sort(key=lambda node: (not node.is_slow, node.is_ready))
         empty_slots = sum([node.capacity.slot_count for node in usable_nodes])
         surplus_count = len(cycle.ledger.nodes) - len(empty_nodes) + len(usable_nodes) - cycle.settings.min_nodes
-        spare_slots, surplus_nodes = dict(spare_slots), []
+        spare_slots, surplus_nodes = dict(spare_slots), list[LedgerNode]()
         for node in usable_nodes:
             # A starting node does not replace a ready one. The target falls while a spike takes its slots, so a spare
             # node is retained beyond that.
