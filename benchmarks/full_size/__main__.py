@@ -53,6 +53,7 @@ def build_parser():
     add("--fraction", type=float, help="multiplies the rate and the keys")
     add("--state-fraction", type=float, default=1, help="multiplies the bytes per key")
     add("--cost-mode", choices=("cpu", "wait"))
+    add("--per-record", action="store_true", help="per-record functions, which hold the GIL")
     add("--node-slots", type=int)
     add("--node-memory-mb", type=int)
     add("--node-disk-mb", type=int, default=22000)

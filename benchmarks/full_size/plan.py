@@ -52,6 +52,7 @@ def build_scenario(options):
     scenario = tomllib.loads(SOURCE_PATH.read_text())
     (job,) = scenario["jobs"]
     (source,) = job["sources"]
+    job["per_record"] = options.per_record
     source["peak_rate"] *= options.fraction
     for table in (source, *job["operators"]):
         if "key_count" in table:

@@ -22,6 +22,11 @@ def test_row_applies_until_the_next_and_rows_repeat(tmp_path, content):
     assert [speeds.get_speeds(time_s)[0] for time_s in times_s] == [1, 1, 0.9, 0.9, 0.1, 0.1, 1, 0.9]
 
 
+@pytest.mark.parametrize(("start_s", "end_s", "expected"), [(0, 0.5, 1), (0.5, 1.5, 0.95), (4, 6, 0.55), (2, 52, 0.6)])
+def test_mean_speed_weights_rows_by_their_time(tmp_path, start_s, end_s, expected):
+    assert read_speeds(tmp_path, CONTENT).compute_mean_speeds(start_s, end_s)[0] == pytest.approx(expected)
+
+
 def test_single_row_applies_forever(tmp_path):
     assert read_speeds(tmp_path, "time_s,a\n0,0.5").get_speeds(1e6).tolist() == [0.5]
 

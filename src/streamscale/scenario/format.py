@@ -129,6 +129,7 @@ class JobTable(Table, frozen=True, kw_only=True):
     count: Count = 1
     rate_spread: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.0
     phase_spread_s: NonNegative = 0  # curve time
+    per_record: bool = False
     key_groups: Annotated[int, msgspec.Meta(ge=1, le=MAX_KEY_GROUP_COUNT)] = 1024
     sources: Annotated[tuple[SourceTable, ...], msgspec.Meta(min_length=1)]
     operators: Annotated[tuple[OperatorTable, ...], msgspec.Meta(min_length=1)]

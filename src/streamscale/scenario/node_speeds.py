@@ -4,6 +4,7 @@ import csv
 import io
 import math
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -24,8 +25,22 @@ class NodeSpeeds:
         """Return the speed of each column."""
         return np.asarray(self.rows[self.end_times_s.searchsorted(time_s % self.end_times_s[-1], "right")])
 
+    def compute_mean_speeds(self, start_s: float, end_s: float) -> Floats:
+        return (self._compute_running_times_s(end_s) - self._compute_running_times_s(start_s)) / (end_s - start_s)
+
     def rotate_columns(self, first_column: int) -> "NodeSpeeds":
         return NodeSpeeds(self.end_times_s, np.roll(self.rows, -(first_column % self.rows.shape[1]), axis=1))
+
+    @cached_property
+    def _row_end_running_times_s(self) -> Floats:
+        return np.asarray(np.cumsum(self.rows * np.diff(self.end_times_s, prepend=0)[:, None], axis=0))
+
+    def _compute_running_times_s(self, time_s: float) -> Floats:
+        period_count, time_s = divmod(time_s, self.end_times_s[-1])
+        index, totals_s = self.end_times_s.searchsorted(time_s, "right"), self._row_end_running_times_s
+        return np.asarray(
+            period_count * totals_s[-1] + totals_s[index] - self.rows[index] * (self.end_times_s[index] - time_s)
+        )
 
 
 def read_node_speeds(path: Path) -> NodeSpeeds:

@@ -167,6 +167,11 @@ def _validate_event_target(event: EventTable, jobs: list[JobTable]) -> None:
             f"target is {event.target!r}; {event.action} expects the name of an operator of kind "
             + " or ".join(TARGET_KINDS[event.action]),
         )
+        _require(
+            event.action != "set_selectivity"
+            or not any(job.per_record and is_event_for_job(event, job, event.job or job.name) for job in jobs),
+            "set_selectivity does not apply to a job with per_record = true",
+        )
     elif event.action == "slow":
         _require(event.target == "node", f"target is {event.target!r}; slow expects 'node'")
     elif event.action in OUTAGE_ACTIONS:

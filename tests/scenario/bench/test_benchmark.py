@@ -22,7 +22,8 @@ def run_bench(scenario_path, *options):
     return report
 
 
-def test_complex_graph_equals_the_sequential_run(tmp_path):
+@pytest.mark.parametrize("is_per_record", [False, True])
+def test_complex_graph_equals_the_sequential_run(tmp_path, is_per_record):
     sources = [
         {"name": "views", "peak_rate": 2000, "partitions": 5, "key_count": 300, "initial_parallelism": 2},
         {"name": "clicks", "peak_rate": 500, "partitions": 3, "key_count": 2, "event_bytes": 10},
@@ -40,14 +41,14 @@ def test_complex_graph_equals_the_sequential_run(tmp_path):
     ]
     events = [
         build_event(1, "set_hot_key", "views", 0.5, duration_s=1),
-        build_event(1.5, "set_selectivity", "right", 1.7, ramp_s=1),
+        *([] if is_per_record else [build_event(1.5, "set_selectivity", "right", 1.7, ramp_s=1)]),
         build_event(2, "add_backlog", "clicks", 3000),
         build_event(2, "slow", "node", 0.5),
         build_event(3, "scale_traffic", "clicks", 0),
     ]
     # Only direct children: a session's PostgreSQL server starts autovacuum processes at any time.
     children = set(psutil.Process().children())
-    job = {"sources": sources, "operators": operators, "count": 2}
+    job = {"sources": sources, "operators": operators, "count": 2, "per_record": is_per_record}
     report = run_bench(
         write_scenario(tmp_path, duration_s=4, job=job, events=events), "--store", str(tmp_path / "store")
     )
@@ -57,6 +58,21 @@ def test_complex_graph_equals_the_sequential_run(tmp_path):
     assert [len(fault["processes"]) for fault in report["faults"]] == [1]
     assert {path.name for path in (tmp_path / "output").iterdir()} == {"report.json", "report.html", "logs"}
     assert {child for child in psutil.Process().children() if child.status() != "zombie"} <= children
+
+
+def test_per_record_state_survives_a_rescale_and_a_lost_node(tmp_path):
+    path = write_scenario(
+        tmp_path,
+        duration_s=10,
+        time_scale=60,
+        job={"per_record": True},
+        source={"event_bytes": 32, "initial_parallelism": 1},
+        counter={"cost_us": 1200, "cost_mode": "wait", "preload_state": True, "initial_parallelism": 1},
+        events=[build_event(7, "wipe", "node", duration_s=1)],
+    )
+    report = run_bench(path)
+    assert report["faults"][0]["processes"]
+    assert report["rescale_history"]
 
 
 def test_fault_of_each_role_leaves_output_correct(tmp_path):

@@ -98,7 +98,7 @@ def test_sleep_counts_only_the_time_in_which_the_node_runs(directory, monkeypatc
 
     monkeypatch.setattr(steal_time, "time", clock := StolenTime())
     with closing(StealCounter(directory.root, "node")) as counter:
-        counter.sleep_running(2)
+        counter.sleep_running(2, clock.sleep)
     assert clock.now_s == pytest.approx(8, abs=0.01)
 
 

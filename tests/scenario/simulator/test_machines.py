@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
+from streamscale.scenario.reader import read_scenario
 from streamscale.scenario.simulator.processors import draw_slowdowns
 from streamscale.scenario.simulator.run import Simulation
-from tests.support.scenarios import create_scenario
+from tests.support.scenarios import create_scenario, write_scenario
 
 
 def test_node_speeds_have_the_stated_spread_and_change_gradually(tmp_path):
@@ -30,3 +31,16 @@ def test_job_without_spare_capacity_is_late_on_shared_hosts(tmp_path, machines, 
         counter={"cost_us": 1400, **bounds},
     )
     assert (Simulation(scenario).run_to_end().freshness_s.max() > 5) == is_late
+
+
+@pytest.mark.parametrize(("first_column", "late_from_s"), [(0, 60), (1, None), (2, 20)])
+def test_job_falls_behind_when_its_node_becomes_slow(tmp_path, first_column, late_from_s):
+    (tmp_path / "speeds.csv").write_text("time_s,a,b,c\n0,1,1,1\n20,1,1,0.2\n60,0.2,1,0.2\n")
+    cluster = {"max_nodes": 1, "slots_per_node": 1, "node_speeds": "speeds.csv"}
+    path = write_scenario(tmp_path, cluster=cluster, counter={"cost_us": 500})
+    run = Simulation(read_scenario(path, first_column)).run_to_end()
+    late_times_s = run.times_s[run.freshness_s.max(axis=1) > 5]
+    if late_from_s is None:
+        assert not len(late_times_s)
+    else:
+        assert late_from_s < late_times_s[0] < late_from_s + 10

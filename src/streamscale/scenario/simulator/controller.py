@@ -44,7 +44,8 @@ class Controller:
         # Counters by worker cost time, and show nothing on equal nodes whose workers have their cores,
         # unless a key group is large.
         cluster, has_slow_node = dataflow.table.cluster, any(each.action == "slow" for each in dataflow.table.events)
-        self._measures_work = has_slow_node or cluster.speed_spread > 0 or cluster.core_wait_fraction > 0
+        has_shared_hosts = bool(cluster.node_speeds or cluster.speed_spread or cluster.core_wait_fraction)
+        self._measures_work = has_slow_node or has_shared_hosts
         self.deferred: Counter[str] = Counter()
         self.refused: Counter[str] = Counter()
         self.suspended_until_s = -math.inf

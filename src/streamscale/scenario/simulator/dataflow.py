@@ -10,6 +10,7 @@ from streamscale.graph.transfer import MAX_BUSY_FRACTION
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.demand import ENGINE_COSTS_US
 from streamscale.scenario.format import ScenarioTable
+from streamscale.scenario.node_speeds import NodeSpeeds
 from streamscale.scenario.simulator import constants
 from streamscale.scenario.simulator.latency import LatencyModel
 from streamscale.scenario.simulator.layout import Layout
@@ -41,7 +42,9 @@ class Dataflow:
         step_s: float,
         step_count: int,
         max_busy_fraction: float = MAX_BUSY_FRACTION,
+        node_speeds: NodeSpeeds | None = None,
     ) -> None:
+        self._node_speeds = node_speeds
         self._max_busy_fraction = max_busy_fraction / (1 + table.cluster.core_wait_fraction)
         self.table, self.topology, self.step_s = table, topology, step_s
         self.workload = Workload(topology, step_s)
@@ -121,8 +124,12 @@ class Dataflow:
         """Return each job's largest freshness in step, the events that arrived, and the busy slot time."""
         topology, layout, workload, step_s = self.topology, self.layout, self.workload, self.step_s
         shares = self.get_record_shares()
-        if self.table.cluster.speed_spread:
-            layout.update_slowdowns(draw_slowdowns(self.table, layout.node_count, step * step_s))
+        if self.table.cluster.speed_spread or self._node_speeds:
+            slowdowns = draw_slowdowns(self.table, layout.node_count, step * step_s)
+            if self._node_speeds:
+                speeds = self._node_speeds.compute_mean_speeds(step * step_s, (step + 1) * step_s)
+                slowdowns /= np.resize(speeds, layout.node_count)
+            layout.update_slowdowns(slowdowns)
         shares = shares * layout.subtask_slowdowns
         slowdowns = sum_by_index(layout.subtask_groups, shares, 0)[topology.operator_groups]
         arrivals = workload.arrivals.get_values(step)

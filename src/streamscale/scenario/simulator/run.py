@@ -75,7 +75,9 @@ class Simulation:
             for job in scenario.jobs
         ]
         self._clock = clock = VirtualClock()
-        self._dataflow = dataflow = Dataflow(table, topology, self.step_s, self.step_count)
+        self._dataflow = dataflow = Dataflow(
+            table, topology, self.step_s, self.step_count, node_speeds=scenario.node_speeds
+        )
         self._nodes = nodes = NodePool(scenario, settings, clock)
         self._coordinator = coordinator = Coordinator(table, self._capacity, restarts, dataflow, nodes, clock)
         self._controller = Controller(settings, views, dataflow, coordinator, nodes, table.duration_s, table.time_scale)

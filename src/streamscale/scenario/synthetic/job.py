@@ -7,6 +7,7 @@ from streamscale.scenario.synthetic.clock import RunClock
 from streamscale.scenario.synthetic.definition import DEFINITION_PARAMETER, decode_definition
 from streamscale.scenario.synthetic.metrics import MetricsFilter
 from streamscale.scenario.synthetic.operators import SyntheticOperator
+from streamscale.scenario.synthetic.per_record import RecordFunctions
 from streamscale.scenario.synthetic.records import get_padding_word_count
 from streamscale.scenario.synthetic.source import SyntheticSource
 
@@ -18,12 +19,12 @@ def build_submitted_job() -> Job:
     clock = RunClock(parameters, scenario_job.events)
     MetricsFilter(scenario_job, clock).wrap_meter()
     job = Job(scenario_job.name, scenario_job.table.key_groups)
-    streams = {}
+    streams, is_per_record = {}, scenario_job.table.per_record
     for name, traffic in scenario_job.sources.items():
-        source = SyntheticSource(traffic, clock, get_padding_word_count(scenario_job))
+        source = SyntheticSource(traffic, clock, get_padding_word_count(scenario_job), is_per_record)
         streams[name] = job.source(name, source, **_get_bounds(traffic.table))
     for name, table in scenario_job.operators.items():
-        _add_operator(streams, table, SyntheticOperator(scenario_job, name, clock))
+        _add_operator(streams, table, SyntheticOperator(scenario_job, name, clock), is_per_record)
     return job
 
 
@@ -44,9 +45,15 @@ def _merge_inputs(streams: dict[str, Stream], table: OperatorTable, operator: Sy
     return inputs[0].union(*inputs[1:])
 
 
-def _add_operator(streams: dict[str, Stream], table: OperatorTable, operator: SyntheticOperator) -> None:
+def _add_operator(
+    streams: dict[str, Stream], table: OperatorTable, operator: SyntheticOperator, is_per_record: bool
+) -> None:
     stream, name, bounds = _merge_inputs(streams, table, operator), table.name, _get_bounds(table)
     match table.kind:
+        case "map" if is_per_record:
+            streams[name] = RecordFunctions(operator).add_map(stream, bounds)
+        case "keyed" if is_per_record:
+            streams[name] = RecordFunctions(operator).add_keyed(stream, bounds)
         case "map":
             streams[name] = stream.map_batches(name, operator.map_batch, **bounds)
         case "keyed":

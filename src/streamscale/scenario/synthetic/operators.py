@@ -17,7 +17,7 @@ from streamscale.scenario.synthetic.records import (
     get_padding_word_count,
     split_rows,
 )
-from streamscale.scenario.synthetic.source import build_columns
+from streamscale.scenario.synthetic.source import build_columns, convert_to_columns
 
 # The keys offered to a worker at once hold at most this much payload.
 PRELOAD_CHUNK_BYTES = 16 * 2**20
@@ -29,9 +29,10 @@ class SyntheticOperator:
     def __init__(self, job: ScenarioJob, name: str, clock: RunClock) -> None:
         self._table = job.operators[name]
         self._key_count = job.key_counts[name]
-        self._logic = OperatorLogic(job, name)
-        self._cost = OperatorCost(job, name, clock)
+        self.logic = OperatorLogic(job, name)
+        self.cost = OperatorCost(job, name, clock)
         self._padding_word_count = get_padding_word_count(job)
+        self._is_per_record = job.table.per_record
 
     def get_state_columns(self) -> dict[str, DTypeLike]:
         columns: dict[str, DTypeLike] = {"count": np.int64, "digest": np.uint64}
@@ -42,7 +43,7 @@ class SyntheticOperator:
         return columns
 
     def get_keys(self, batch: Batch) -> Array:
-        return self._logic.get_keys(batch.keys, batch["id"])
+        return self.logic.get_keys(batch.keys, self._get_columns(batch)["id"])
 
     def list_initial_keys(self) -> Iterator[Array]:
         chunk_length = max(1, PRELOAD_CHUNK_BYTES // (self._table.state_bytes_per_key + 64))
@@ -52,29 +53,32 @@ class SyntheticOperator:
     def initialize_state(self, state: BatchState) -> None:
         state["count"] = np.zeros(len(state), np.int64)
         if self._table.state_bytes_per_key:
-            state["payload"] = self._logic.generate_payloads(state.keys, is_preloaded=True)
+            state["payload"] = self.logic.generate_payloads(state.keys, is_preloaded=True)
 
     def map_batch(self, batch: Batch) -> Batch:
-        self._cost.spend_time(len(batch))
-        indexes, ids = self._logic.select_outputs(batch["id"], batch.times_ms)
+        self.cost.spend_time(len(batch))
+        indexes, ids = self.logic.select_outputs(batch["id"], batch.times_ms)
         return (batch if indexes is None else batch.take(indexes)).with_columns(id=ids)
 
     def process_batch(self, batch: Batch, state: BatchState) -> Batch:
         return self.map_batch(batch.with_columns(value=self._update_state(batch, state)))
 
     def add_to_windows(self, batch: Batch, state: BatchState) -> None:
-        self._cost.spend_time(len(batch))
+        self.cost.spend_time(len(batch))
         totals = state["total"]
-        np.add.at(totals, state.key_indexes, self._update_state(batch, state))
+        np.add.at(totals, state.key_indexes, self._update_state(self._get_columns(batch), state))
         state["total"] = totals
 
     def get_window_results(self, state: BatchState, ends_ms: Array) -> dict[str, Array]:
-        ids = self._logic.get_window_result_ids(state.keys, ends_ms)
-        return build_columns(ids, state["total"], self._padding_word_count)
+        ids = self.logic.get_window_result_ids(state.keys, ends_ms)
+        return build_columns(ids, state["total"], self._padding_word_count, self._is_per_record)
 
     def write_batch(self, batch: Batch) -> Batch:
-        self._cost.spend_time(len(batch))
-        return batch
+        self.cost.spend_time(len(batch))
+        return self._get_columns(batch)
+
+    def _get_columns(self, batch: Batch) -> Batch:
+        return convert_to_columns(batch, self._padding_word_count) if self._is_per_record else batch
 
     def _update_state(self, batch: Batch, state: BatchState) -> Hashes:
         """Apply each record to its key's state. Return the key's digest after it, plus the payload byte it read."""
@@ -97,10 +101,10 @@ class SyntheticOperator:
     def _access_payloads(self, batch: Batch, state: BatchState, digest_changes: Hashes, last_records: Array) -> Array:
         """Create and rewrite payloads, and return the byte that each record reads after its own rewrite."""
         if state.is_new.any():
-            created = self._logic.generate_payloads(state.keys[state.is_new], is_preloaded=False)
+            created = self.logic.generate_payloads(state.keys[state.is_new], is_preloaded=False)
             state.update("payload", state.is_new, created)
         payloads = state["payload"]
-        positions = self._logic.get_read_positions(batch["id"])
+        positions = self.logic.get_read_positions(batch["id"])
         if not self._table.state_update_bytes and self._table.state_bytes_per_key > MAX_JOINED_PAYLOAD_BYTES:
             record_payloads = map(payloads.__getitem__, state.key_indexes.tolist())
             return np.frombuffer(bytes(map(bytes.__getitem__, record_payloads, positions.tolist())), np.uint8)
@@ -110,4 +114,4 @@ class SyntheticOperator:
             return read_bytes
         rows[:, : self._table.state_update_bytes] ^= digest_changes[last_records, None].astype(np.uint8)
         state["payload"] = split_rows(rows)
-        return read_bytes ^ self._logic.get_rewrite_masks(positions, digest_changes)
+        return read_bytes ^ self.logic.get_rewrite_masks(positions, digest_changes)

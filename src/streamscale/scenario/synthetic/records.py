@@ -55,7 +55,7 @@ class OperatorLogic:
     def __init__(self, job: ScenarioJob, name: str) -> None:
         self.table = job.operators[name]
         self._job = job
-        self._id_seed = np.uint64(derive_seed(job.seed, name, "id"))
+        self.id_seed = np.uint64(derive_seed(job.seed, name, "id"))
         self._is_one_to_one = self.table.selectivity == 1 and not select_events(job.events, "set_selectivity", name)
         # A preloaded payload differs from the one that a record creates, so a lost one cannot be generated again.
         self._payload_seeds = [derive_seed(job.seed, name, label) for label in ("created", "preloaded")]
@@ -68,7 +68,7 @@ class OperatorLogic:
 
     def select_outputs(self, ids: Hashes, times_ms: Integers) -> tuple[Integers | None, Hashes]:
         """Return each output record's input index (None if they correspond one to one) and ID."""
-        ids = mix_integers(ids ^ self._id_seed)
+        ids = mix_integers(ids ^ self.id_seed)
         if self._is_one_to_one:
             return None, ids
         selectivities = self._job.get_selectivities(self.table.name, times_ms / 1000)
@@ -78,7 +78,7 @@ class OperatorLogic:
         return indexes, ids[indexes] + copy_numbers.view(np.uint64)
 
     def get_window_result_ids(self, keys: Integers, ends_ms: Integers) -> Hashes:
-        return mix_integers(mix_integers(keys) + ends_ms.view(np.uint64) + self._id_seed)
+        return mix_integers(mix_integers(keys) + ends_ms.view(np.uint64) + self.id_seed)
 
     def get_read_positions(self, ids: Hashes) -> Integers:
         """Return the index of the payload byte that each record reads."""

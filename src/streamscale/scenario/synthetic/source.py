@@ -6,16 +6,30 @@ import numpy as np
 
 from streamscale.api.connectors import OffsetRange, Source, SourceBatch
 from streamscale.graph.key_groups import Hashes
-from streamscale.records.batch import Array, Batch
+from streamscale.records.batch import Array, Batch, build_object_array
 from streamscale.scenario.synthetic.clock import RunClock
-from streamscale.scenario.synthetic.records import generate_events
+from streamscale.scenario.synthetic.records import generate_events, split_rows
 from streamscale.scenario.traffic import AppendLog, SourceTraffic
 
 
-def build_columns(ids: Hashes, values: Hashes, padding_word_count: int) -> dict[str, Array]:
+def build_columns(
+    ids: Hashes, values: Hashes, padding_word_count: int, is_per_record: bool = False
+) -> dict[str, Array]:
     """Return the columns of new records. Each padding word repeats the ID that the record is created with."""
     padding = np.broadcast_to(ids[:, None], (len(ids), padding_word_count))
+    if is_per_record:
+        strings = split_rows(padding.copy().view(np.uint8)) if padding_word_count else [b""] * len(ids)
+        return {"id": ids, "value": values, "padding": build_object_array(strings)}
     return {"id": ids, "value": values} | ({"padding": padding.copy()} if padding_word_count else {})
+
+
+def convert_to_columns(batch: Batch, padding_word_count: int) -> Batch:
+    """Return the records of a job with per-record functions as the columns of one with batch functions."""
+    records = batch.to_records()
+    ids, values = (np.array([record[name] for record in records], np.uint64) for name in ("id", "value"))
+    padding = np.frombuffer(b"".join([record["padding"] for record in records]), np.uint64)
+    columns = {"padding": padding.reshape(-1, padding_word_count)} if padding_word_count else {}
+    return batch.select().with_columns(id=ids, value=values, **columns)
 
 
 class SyntheticSource(Source):
@@ -24,10 +38,13 @@ class SyntheticSource(Source):
     # Event times are append times, so each partition is in order.
     max_delay_s = 0.0
 
-    def __init__(self, traffic: SourceTraffic, clock: RunClock, padding_word_count: int) -> None:
+    def __init__(
+        self, traffic: SourceTraffic, clock: RunClock, padding_word_count: int, is_per_record: bool = False
+    ) -> None:
         self._traffic = traffic
         self._clock = clock
         self._padding_word_count = padding_word_count
+        self._is_per_record = is_per_record
         self._build_log()
 
     def list_partitions(self) -> Sequence[str]:
@@ -47,7 +64,7 @@ class SyntheticSource(Source):
         rows = [(int(partition), start, max(0, end - start)) for partition, start, end in ranges]
         partitions, starts, counts = np.array(rows, np.int64).reshape(-1, 3).T
         offsets, keys, times_ms, ids = generate_events(self._traffic, self._log, partitions, starts, counts)
-        batch = Batch(keys, times_ms, build_columns(ids, ids, self._padding_word_count))
+        batch = Batch(keys, times_ms, build_columns(ids, ids, self._padding_word_count, self._is_per_record))
         return SourceBatch(batch, offsets, counts, (starts + counts).tolist())
 
     def _build_log(self) -> None:
