@@ -1,102 +1,105 @@
-"""Measure job.py on a backlog of 320-byte JSON lines with Zipf keys, and check its output. Prints one JSON line.
+"""Measure per-record jobs on a backlog of 320-byte JSON lines with Zipf keys, and check their output.
 
-The CPU time is that of all cluster processes. PYTHONPATH selects the checkout that is measured.
+python -m benchmarks.json_records.measure int struct dict
+
+It prints thousands of events per CPU second of all cluster processes, beside those of a plain loop.
 """
 
 import argparse
 import json
+import os
 import subprocess
 import tempfile
 import time
-from collections import Counter
 from pathlib import Path
 
 import numpy as np
 
+from benchmarks.json_records import workloads
+from benchmarks.json_records.plain_loop import run_plain_loop
 from benchmarks.keyed_count import measure_cpu_times_s
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.reader import CommitReader, read_output
 from streamscale.cluster.config import NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
-from streamscale.records.encoding import decode_batch
+from streamscale.engine.encoding import decode_batch
 from streamscale.storage.factory import open_store
 from tests.support.cluster import submit_file, wait_for_state
 
-KEY_COUNT = 200_000
-EVENT_BYTES = 320
+TIMEOUT_S = 60
 
 
-def write_events(path, event_count, zipf_exponent):
-    """Return the expected (user, total) pairs."""
-    generator, weights = np.random.default_rng(1), np.arange(1.0, KEY_COUNT + 1) ** -zipf_exponent
-    keys = generator.choice(KEY_COUNT, event_count, p=weights / weights.sum()).tolist()
-    totals, expected = Counter(), []
-    with path.open("w") as file:
-        for index, (key, size) in enumerate(zip(keys, generator.integers(1, 10**6, event_count).tolist(), strict=True)):
-            event = {
-                "id": index,
-                "time": 1_700_000_000 + index / 1000,
-                "user": f"user-{key}",
-                "status": 200 if size % 10 else 503,
-                "bytes": size,
-                "path": f"/videos/{size % 9973}/segments/{index % 1000}.ts",
-                "device": {"type": "tv", "version": f"7.{key % 20}"},
-                "tags": ["hd", "cached"],
-                "agent": "",
-            }
-            event["agent"] = "x" * (EVENT_BYTES - 1 - len(json.dumps(event)))
-            file.write(json.dumps(event) + "\n")
-            if event["status"] == 200:
-                totals[key] += size
-                expected.append((event["user"], totals[key]))
-    return expected
+def write_events(workload, warmup_path, input_path):
+    generator, start_ms = np.random.default_rng(1), workloads.START_MS
+    warmup_keys = [] if workload.is_timed else generator.permutation(workload.key_count).tolist()
+    with warmup_path.open("w") as file:
+        file.writelines(workloads.format_event(key, start_ms, 1 + key % 999, 200, False) for key in warmup_keys)
+    weights = np.arange(1.0, workload.key_count + 1) ** -workload.zipf_exponent
+    keys = generator.choice(workload.key_count, workload.event_count, p=weights / weights.sum()).tolist()
+    sizes = generator.integers(1, 10**6, workload.event_count).tolist()
+    with input_path.open("w") as file:
+        for index, (key, size) in enumerate(zip(keys, sizes, strict=True)):
+            time_ms = start_ms + index // workloads.EVENTS_PER_MS
+            file.write(workloads.format_event(key, time_ms, size, 200 if size % 10 else 503))
+        # These advance the watermark past every timer and window.
+        file.writelines(workloads.format_event(key, start_ms + 100_000, 1, 503) for key in range(4))
 
 
-def run_streamscale(input_path, output_count):
-    """Return the CPU seconds and the output records."""
-    (input_directory := input_path.parent / "input").mkdir()
-    options = LocalClusterOptions(node_size=NodeSize(slot_count=1), min_nodes=1, max_nodes=1)
-    with LocalCluster(input_path.parent / "cluster", options) as cluster:
-        client, parameters = cluster.create_client(), {"input": str(input_directory)}
+def run_streamscale(parameters, paths, output_counts):
+    """Append each of paths, and wait for its output. Return the CPU seconds for the last, and all output records."""
+    (input_directory := paths[0].with_name("input")).mkdir()
+    options = LocalClusterOptions(node_size=NodeSize(slot_count=1, memory_mb=4096), min_nodes=1, max_nodes=1)
+    with LocalCluster(paths[0].with_name("cluster"), options) as cluster:
+        client, parameters = cluster.create_client(), parameters | {"input": str(input_directory)}
         name = submit_file(client, Path(__file__).with_name("job.py"), parameters, settings=JobSettings(paused=True))
         wait_for_state(client, name)
         location = client.get_output_location(name)
         store, parts = open_store(location.store_url), []
         reader = CommitReader(store, location.shard, name)
-        start_s = sum(measure_cpu_times_s()[:2])
-        input_path.rename(input_directory / input_path.name)
-        while sum(part.info.record_count for part in parts) < output_count:
-            time.sleep(0.2)
-            parts += [part for each in reader.read_commits() if each.checkpoint for part in each.checkpoint.outputs]
+        for path, output_count in zip(paths, np.cumsum(output_counts), strict=True):
+            start_s, deadline_s = sum(measure_cpu_times_s()[:2]), time.monotonic() + TIMEOUT_S
+            with (input_directory / "events.jsonl").open("ab") as file:
+                file.write(path.read_bytes())
+            while sum(part.info.record_count for part in parts) < output_count:
+                status = client.get_job(name).status if time.monotonic() > deadline_s else None
+                assert status is None, f"fewer than {output_count} output records after {TIMEOUT_S} s: {status}"
+                time.sleep(0.1)
+                parts += [part for each in reader.read_commits() if each.checkpoint for part in each.checkpoint.outputs]
         cpu_s = sum(measure_cpu_times_s()[:2]) - start_s
         return cpu_s, [record for part in parts for record in decode_batch(read_output(store, part)).to_records()]
 
 
-def run_bytewax(python_path, input_path):
+def run_bytewax(python_path, name, paths):
+    (input_path := paths[0].with_name("all.jsonl")).write_bytes(b"".join(map(Path.read_bytes, paths)))
     (output_path := input_path.with_name("output.jsonl")).touch()
-    cpu_s = subprocess.check_output([python_path, Path(__file__).with_name("bytewax_job.py"), input_path, output_path])
+    cpu_s = subprocess.check_output([python_path, "-m", f"{__package__}.bytewax_job", name, input_path, output_path])
     return float(cpu_s), list(map(json.loads, output_path.read_text().splitlines()))
+
+
+def measure_workload(name, arguments, directory):
+    workload, paths = workloads.WORKLOADS[name], [directory / "warmup.jsonl", directory / "measured.jsonl"]
+    write_events(workload, *paths)
+    limit_s, *outputs = run_plain_loop(name, *paths)
+    if arguments.bytewax_python:
+        cpu_s, records = run_bytewax(arguments.bytewax_python, name, paths)
+    else:
+        parameters = {"workload": name} | ({"collections": "true"} if arguments.collections else {})
+        cpu_s, records = run_streamscale(parameters, paths, list(map(len, outputs)))
+    assert workloads.compute_output_digest(records) == workloads.compute_output_digest(outputs[0] + outputs[1])
+    thousands = workload.event_count / 1000
+    print(f"{name}: {thousands / cpu_s:.1f} (plain loop {thousands / limit_s:.0f})", flush=True)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--event-count", type=int, default=1_000_000)
-    parser.add_argument("--zipf-exponent", type=float, default=1.0)
-    parser.add_argument("--bytewax-python", help="measure Bytewax, with this interpreter that has it installed")
+    parser.add_argument("workloads", nargs="+", choices=workloads.WORKLOADS)
+    parser.add_argument("--collections", action="store_true", help="use MapState or ListState")
+    parser.add_argument("--bytewax-python", help="measure Bytewax, with this interpreter that has it and msgspec")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        input_path = Path(directory, "events.jsonl")
-        expected = write_events(input_path, arguments.event_count, arguments.zipf_exponent)
-        if arguments.bytewax_python:
-            cpu_s, records = run_bytewax(arguments.bytewax_python, input_path)
-        else:
-            cpu_s, records = run_streamscale(input_path, len(expected))
-    # The sort is stable, and each user's totals increase, so this also checks each user's order.
-    is_correct = sorted([(each["user"], each["total"]) for each in records], key=lambda pair: pair[0]) == sorted(
-        expected
-    )
-    print(json.dumps({"events_per_cpu_second": round(arguments.event_count / cpu_s), "is_correct": is_correct}))
-    raise SystemExit(not is_correct)
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), os.getcwd()]))
+    for name in arguments.workloads:
+        with tempfile.TemporaryDirectory() as directory:
+            measure_workload(name, arguments, Path(directory))
 
 
 if __name__ == "__main__":

@@ -1,13 +1,15 @@
 """Typed per-key values of the per-record operators. A value reads back as it was written, or is refused.
 
 A stored value is msgspec's MessagePack if decoding that by the state type reproduces it, and otherwise tagged.
-It starts with _HEADER if it is tagged, or if any of the operator's fields had been dropped when it was written.
+It starts with _HEADER if it is tagged, or if its type is one that another version could misread. See
+docs/stored-formats.md#state-values.
 """
 
 import struct
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
-from zlib import adler32
+from zlib import adler32, crc32
 
 import msgspec
 from msgspec import inspect
@@ -15,10 +17,11 @@ from msgspec import inspect
 from streamscale.api.context import get_context
 from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState, read_patched_values, write_patched_values
 from streamscale.engine.operators.set_order import build_set_sorter
+from streamscale.engine.operators.type_checks import build_type_check
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
 from streamscale.engine.operators.value_identity import are_identical
 from streamscale.engine.state.field_paths import FieldPath
-from streamscale.engine.state.schema import has_class_fields
+from streamscale.engine.state.schema import encode_schema, list_schema_kinds
 from streamscale.protocol.worker import UNDECLARED_FIELDS
 from streamscale.records.encoding import encode_value
 from streamscale.records.instance_keys import decode_untyped
@@ -27,27 +30,43 @@ from streamscale.records.tagged_values import SCALAR_TYPES, decode_tagged, encod
 VALUE_COLUMN = "value"
 VALUE_SCHEMA = {VALUE_COLUMN: BYTES_TYPE}
 
-# _MARKER, whether the value is tagged, and the length of JobProgram.dropped_state.
-_HEADER = struct.Struct("<c?H")
+# _MARKER, the format, and the length of JobProgram.dropped_state.
+_HEADER = struct.Struct("<cBH")
 _MARKER = b"\xc1"  # the one byte with which no MessagePack value starts
+# In _CHECKSUMMED_FORMAT, the CRC-32 of the writer's state schema follows. A reader with that schema needs no check.
+_TAGGED_FORMAT, _CHECKSUMMED_FORMAT = 1, 2
+_CHECKSUM_BYTES = 4
+_FLOAT_CODE = 0xCB  # the first byte of a MessagePack float
+# msgspec decodes a value of these kinds of schema nodes unchanged, or raises an error, whichever type has written it.
+_LOSSLESS_KINDS = {"any", "none", "bool", "int", "str", "bytes", "list", "dict"}
+# Values of about this encoded size stay in the CPU cache between the passes of the encoder and the TypeCheck.
+_CHUNK_BYTES = 32 << 10
 
 
 class ValueCodec:
-    def __init__(self, state_type: Any, operator: str = "state") -> None:
+    def __init__(self, state_type: Any, operator: str = "state", path: FieldPath | None = None) -> None:
+        """path is that of the values within the operator's state, if they are elements of a collection."""
+        schema = encode_schema(state_type)
         self._decode = msgspec.msgpack.Decoder(state_type).decode
         self._type_info = inspect.type_info(state_type)
+        self._check_types = build_type_check(self._type_info)
         sort_sets = build_set_sorter(self._type_info)
         self._encode: Callable[[Any], bytes] = (
             (lambda value: encode_value(sort_sets(value))) if sort_sets else encode_value
         )
-        self._scalar_types = {state_type, type(None)} if state_type in tuple(SCALAR_TYPES) else set()
-        self._operator = operator
-        self._path = FieldPath(operator, operator)
-        self._has_unstable_encodings = False  # until a value is not known to encode to the bytes that it was read from
+        self._path = path or FieldPath(operator, operator)
+        kinds = list_schema_kinds(schema)
+        self._has_unstable_encodings = "set" in kinds  # A value may encode to other bytes than it was read from.
         self._dropped_paths = get_context().dropped_state
         has_dropped_fields = any(path.startswith((f"{operator}.", f"{operator}[")) for path in self._dropped_paths)
-        has_dropped_fields |= UNDECLARED_FIELDS in self._dropped_paths and has_class_fields(state_type)
-        self._prefix = _HEADER.pack(_MARKER, False, len(self._dropped_paths)) if has_dropped_fields else b""
+        has_dropped_fields |= UNDECLARED_FIELDS in self._dropped_paths and not kinds.isdisjoint({"object", "array"})
+        self._has_dropped_fields, self._prefix = has_dropped_fields, b""
+        if has_dropped_fields or not (kinds <= _LOSSLESS_KINDS or state_type is float):
+            self._prefix = _HEADER.pack(_MARKER, _CHECKSUMMED_FORMAT, len(self._dropped_paths) * has_dropped_fields)
+            self._prefix += crc32(schema.encode()).to_bytes(_CHECKSUM_BYTES, "little")
+        # A type whose every instance is stored as encode_value returns it, and read without a check.
+        self.scalar_type = state_type if state_type in tuple(SCALAR_TYPES) and not self._prefix else None
+        self._chunk_length = 1
 
     def read_values(self, state: BatchState) -> list[Any]:
         """Return the value of each key; None if it has none."""
@@ -64,51 +83,65 @@ class ValueCodec:
         write_patched_values(state, VALUE_COLUMN, contents)
 
     def decode_values(self, contents: list[bytes]) -> list[Any]:
-        decode, prefix = self._decode, self._prefix
-        bodies = [content.removeprefix(prefix) for content in contents] if prefix else contents
+        return list(map(self.decode_value, contents))
+
+    def decode_value(self, content: bytes) -> Any:
+        if not content:
+            return None
         try:
-            values = [decode(body) if body else None for body in bodies]
+            if prefix := self._prefix:
+                if content.startswith(prefix):
+                    return self._decode(content[len(prefix) :])
+            elif self.scalar_type is not float or content[0] == _FLOAT_CODE:
+                return self._decode(content)
         except msgspec.DecodeError:
-            if len(contents) == 1:
-                return [self._decode_checked(contents[0])]
-            return [self.decode_values([content])[0] for content in contents]
-        if self._scalar_types and float not in self._scalar_types:
-            return values
-        # msgspec skips unknown fields, so a value is complete only if it encodes to the same bytes.
-        return [
-            value if not content or prefix + self._encode(value) == content else self._decode_checked(content)
-            for value, content in zip(values, contents, strict=True)
-        ]
+            pass
+        return self._decode_checked(content)
 
     def encode_values(self, values: list[Any]) -> list[bytes]:
+        """A value of the wrong type must fail now: once committed, it would fail every later read."""
+        present = [value for value in values if value is not None]
+        contents: list[bytes] = []
+        while chunk := present[len(contents) : len(contents) + self._chunk_length]:
+            contents += (chunk_contents := self._encode_chunk(chunk))
+            self._chunk_length = 1 + _CHUNK_BYTES * len(chunk) // sum(map(len, chunk_contents))
+        if len(present) == len(values):
+            return contents
+        remaining = iter(contents)
+        return [b"" if value is None else next(remaining) for value in values]
+
+    def _encode_chunk(self, values: list[Any]) -> list[bytes]:
         try:
-            contents = [b"" if value is None else self._encode(value) for value in values]
+            bodies = list(map(self._encode, values))
         except OverflowError as error:
             raise TypeError("a key's state has an int of more than 64 bits") from error
-        prefixed = [content and self._prefix + content for content in contents] if self._prefix else contents
-        if self._scalar_types.issuperset(map(type, values)):
-            return prefixed
-        # A value of the wrong type must fail now: once committed, it would fail every later read.
-        decoded = self._decode_typed(contents)
-        if not are_identical(values, decoded):
-            for index, value in enumerate(values):
-                if not are_identical([value], [decoded[index]]):
-                    prefixed[index] = self._encode_checked(value)
-        return prefixed
+        contents = list(map(self._prefix.__add__, bodies)) if self._prefix else bodies
+        if self._check_types(values) or are_identical(values, decoded := self._decode_typed(bodies)):
+            return contents
+        return [
+            content if are_identical([value], [restored]) else self._encode_checked(value)
+            for value, restored, content in zip(values, decoded, contents, strict=True)
+        ]
 
     def _encode_checked(self, value: Any) -> bytes:
-        content = _HEADER.pack(_MARKER, True, len(self._dropped_paths)) + encode_tagged_state(value)
-        if difference := find_difference(value, self._decode_checked(content), self._operator):
+        content = _HEADER.pack(_MARKER, _TAGGED_FORMAT, len(self._dropped_paths)) + encode_tagged_state(value)
+        if difference := find_difference(value, self._decode_checked(content), self._path.short):
             raise TypeError(f"cannot store a key's state: {difference}")
         return content
 
     def _decode_checked(self, content: bytes) -> Any:
-        self._has_unstable_encodings = True
-        is_tagged, applied_drop_count = False, 0
+        value_format, applied_drop_count = 0, 0
         if content.startswith(_MARKER):
-            _, is_tagged, applied_drop_count = _HEADER.unpack_from(content)
-            content = content[_HEADER.size :]
-        builder = ValueBuilder(self._dropped_paths[applied_drop_count:], builds_classes=is_tagged)
+            _, value_format, applied_drop_count = _HEADER.unpack_from(content)
+            content = content[_HEADER.size + _CHECKSUM_BYTES * (value_format == _CHECKSUMMED_FORMAT) :]
+        is_tagged, pending_drops = value_format == _TAGGED_FORMAT, self._dropped_paths[applied_drop_count:]
+        if not (is_tagged or (self._has_dropped_fields and pending_drops)):
+            # msgspec skips unknown fields, so a value is complete only if it encodes to the same bytes.
+            with suppress(msgspec.DecodeError):
+                if self._encode(value := self._decode(content)) == content:
+                    return value
+        self._has_unstable_encodings = True
+        builder = ValueBuilder(pending_drops, builds_classes=is_tagged)
         if is_tagged:
             value = builder.build_value(decode_tagged(content), self._type_info, self._path)
             self._decode_typed([encode_value(value)])

@@ -3,6 +3,8 @@
 import math
 import mmap
 import os
+import resource
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -17,6 +19,8 @@ from streamscale.storage.base import CorruptObjectError
 MAX_IN_MEMORY_BYTES = 64 << 20
 # Bounds the verified copies that a read of one field or a scan makes.
 _CHUNK_LENGTH = 16384
+# For this long after a gather has read from the disk, each gather first requests all of its pages.
+_UNCACHED_HORIZON_S = 10.0
 
 
 class SpillingArray:
@@ -26,6 +30,8 @@ class SpillingArray:
         self._data: NDArray[Any] = np.zeros(0, dtype)
         # One for each element, once they are in a file.
         self._checksums: NDArray[np.uint32] | None = None
+        self._mappings: list[tuple[mmap.mmap, int]] = []  # of the data and the checksums, with their element sizes
+        self._disk_read_time_s = -math.inf
         self._path = path
         self._word_dtype = np.dtype(f"u{math.gcd(4, self._data.itemsize)}")
         word_count = self._data.itemsize // self._word_dtype.itemsize
@@ -40,9 +46,15 @@ class SpillingArray:
         return self._data.nbytes
 
     def take(self, indexes: Rows) -> NDArray[Any]:
+        if self._checksums is None:
+            return self._data.take(indexes)
+        block_count = count_read_blocks()
+        if time.monotonic() - self._disk_read_time_s < _UNCACHED_HORIZON_S:
+            self._request_pages(indexes)
         elements = self._data.take(indexes)
-        if self._checksums is not None:
-            self._verify_elements(elements, self._checksums.take(indexes))
+        self._verify_elements(elements, self._checksums.take(indexes))
+        if count_read_blocks() > block_count:
+            self._disk_read_time_s = time.monotonic()
         return elements
 
     def put(self, indexes: Rows, elements: NDArray[Any]) -> None:
@@ -73,6 +85,9 @@ class SpillingArray:
         """Yield the first length elements as views, each with its first index. Each is verified after its use."""
         for start in range(0, length, _CHUNK_LENGTH):
             elements = self._data[start : min(start + _CHUNK_LENGTH, length)]
+            for mapping, element_bytes in self._mappings:
+                offset = start * element_bytes // mmap.PAGESIZE * mmap.PAGESIZE
+                mapping.madvise(mmap.MADV_WILLNEED, offset, (start + len(elements)) * element_bytes - offset)
             yield start, elements
             if self._checksums is not None:
                 self._verify_elements(elements, self._checksums[start : start + len(elements)])
@@ -86,15 +101,26 @@ class SpillingArray:
         is_new = self._checksums is None
         checksums = self._compute_checksums(self._data) if self._checksums is None else self._checksums
         self._path.parent.mkdir(parents=True, exist_ok=True)
-        self._data, self._checksums = (
-            _map_file(self._path, self._data, length, is_new),
-            _map_file(self._path.with_suffix(".checksums"), checksums, length, is_new),
-        )
+        data_mapping = _map_file(self._path, self._data, length, is_new)
+        checksum_mapping = _map_file(self._path.with_suffix(".checksums"), checksums, length, is_new)
+        self._mappings = [(data_mapping, self._data.itemsize), (checksum_mapping, checksums.itemsize)]
+        self._data = np.frombuffer(data_mapping, self._data.dtype)
+        self._checksums = np.frombuffer(checksum_mapping, np.uint32)
 
     def delete_files(self) -> None:
         if self._checksums is not None:
             self._path.unlink(missing_ok=True)
             self._path.with_suffix(".checksums").unlink(missing_ok=True)
+
+    def _request_pages(self, indexes: Rows) -> None:
+        """Start the disk reads of these elements in parallel. Page faults would wait for one after the other."""
+        for mapping, element_bytes in self._mappings if len(indexes) else ():
+            offsets = indexes * element_bytes
+            pages = np.unique(np.append(offsets, offsets + element_bytes - 1) // mmap.PAGESIZE)
+            has_gap = np.diff(pages) > 1
+            first_pages, last_pages = pages[np.append(True, has_gap)], pages[np.append(has_gap, True)]
+            for first, last in zip(first_pages.tolist(), last_pages.tolist(), strict=True):
+                mapping.madvise(mmap.MADV_WILLNEED, first * mmap.PAGESIZE, (last - first + 1) * mmap.PAGESIZE)
 
     def _compute_checksums(self, elements: NDArray[Any]) -> NDArray[np.uint32]:
         """Sum each element's words times odd multipliers. They are invertible, so any change to one word shows."""
@@ -160,11 +186,18 @@ class RecordArray(SpillingArray):
             self._cached_indexes, self._cached_elements, self._is_dirty = None, self._data[:0].copy(), False
 
 
-def _map_file(path: Path, current: NDArray[Any], length: int, is_new: bool) -> NDArray[Any]:
+def count_read_blocks() -> int:
+    """Return the blocks of 512 bytes that the current thread has read from disks."""
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock
+
+
+def _map_file(path: Path, current: NDArray[Any], length: int, is_new: bool) -> mmap.mmap:
     with open(path, "w+b" if is_new else "r+b") as file:
         if is_new:
             file.write(current.view(np.uint8).data)
             file.flush()
         # Allocation reports a full disk here; a write to a sparse mapping would raise SIGBUS.
         os.posix_fallocate(file.fileno(), 0, length * current.itemsize)
-        return np.frombuffer(mmap.mmap(file.fileno(), length * current.itemsize), current.dtype)
+        mapping = mmap.mmap(file.fileno(), length * current.itemsize)
+    mapping.madvise(mmap.MADV_RANDOM)  # Read-ahead would read megabytes for one element.
+    return mapping

@@ -2,7 +2,6 @@
 
 import math
 import os
-import resource
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -11,6 +10,7 @@ from contextlib import contextmanager, nullcontext
 from typing import Any, TypeVar
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, ObjectRange
+from streamscale.engine.state.arrays import count_read_blocks
 from streamscale.engine.state.core_pacer import CorePacer, idle_signal
 from streamscale.engine.state.read_limiter import ReadLimiter
 from streamscale.engine.state.sources import MAX_GAP_BYTES
@@ -121,9 +121,9 @@ class BackgroundIo:
     @contextmanager
     def measure_disk_reads(self, value_count: int) -> Iterator[None]:
         """Record whether value_count reads often missed the page cache and, on the compute thread, their wait."""
-        block_count, idle_time_s = _count_read_blocks(), time.monotonic() - time.thread_time()
+        block_count, idle_time_s = count_read_blocks(), time.monotonic() - time.thread_time()
         yield
-        if read_block_count := _count_read_blocks() - block_count:
+        if read_block_count := count_read_blocks() - block_count:
             now_s = time.monotonic()
             if read_block_count > _MAX_CACHED_BLOCKS_PER_VALUE * value_count:
                 self._disk_read_time_s = now_s
@@ -189,7 +189,3 @@ class BackgroundIo:
         self._completed.set()
         if not self._closed.is_set():
             self._wake()
-
-
-def _count_read_blocks() -> int:
-    return resource.getrusage(resource.RUSAGE_THREAD).ru_inblock

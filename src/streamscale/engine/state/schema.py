@@ -112,10 +112,9 @@ def encode_schema(state_type: Any) -> str:
     return msgspec.json.encode(_Schema([index for index in root if nodes[index].kind != "none"], nodes)).decode()
 
 
-def has_class_fields(state_type: Any) -> bool:
-    """Return whether state_type has a class or a fixed-length tuple at any depth."""
-    schema = msgspec.json.decode(encode_schema(state_type), type=_Schema)
-    return any(node.kind in ("object", "array") for node in schema.nodes)
+def list_schema_kinds(schema: str) -> set[str]:
+    """Return the kinds of the types at any depth of an encoded schema, such as "object" for a class."""
+    return {node.kind for node in msgspec.json.decode(schema, type=_Schema).nodes}
 
 
 def find_state_changes(before: OperatorSpec, after: OperatorSpec) -> list[StateChange]:
