@@ -14,7 +14,7 @@ import numpy as np
 
 from streamscale.graph.assignment import Slot
 from streamscale.graph.balancing import build_assignment
-from streamscale.storage.s3 import _merge_ranges
+from streamscale.storage.base import merge_ranges
 from tests.engine.state import cluster as cluster_module
 
 KEY_COUNT = 24_000
@@ -38,7 +38,7 @@ def count_restore_requests(cluster, worker):
         store.restore(cluster.epoch, owned, cluster.catalog.select_segments("count", owned), lazy=False)
     assert np.array_equal(store.get_key_group_bytes(), cluster.stores[worker].get_key_group_bytes())
     store.close()
-    return sum(len(_merge_ranges(call.args[1])[0]) for call in get_ranges.call_args_list)
+    return sum(len(merge_ranges(call.args[1])[0]) for call in get_ranges.call_args_list)
 
 
 def iterate_owners():

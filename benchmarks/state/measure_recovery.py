@@ -15,7 +15,7 @@ import numpy as np
 
 from benchmarks.state.measure_store import KEY_GROUP_COUNT, CountingJob
 from streamscale.graph.key_groups import get_key_groups, hash_keys
-from streamscale.storage.s3 import _merge_ranges
+from streamscale.storage.base import merge_ranges
 
 KEY_COUNT = 100_000
 PAYLOAD_BYTES = 1500
@@ -30,7 +30,7 @@ def delay_reads(object_store):
     request_sizes, get_ranges = [], object_store.get_ranges
 
     def get_delayed_ranges(path, ranges):
-        request_sizes.extend(end - start for start, end in zip(*_merge_ranges(ranges), strict=True))
+        request_sizes.extend(end - start for start, end in zip(*merge_ranges(ranges), strict=True))
         time.sleep(READ_LATENCY_S)
         return get_ranges(path, ranges)
 

@@ -20,7 +20,7 @@ import numpy as np
 from benchmarks.state.measure_store import ALL_KEY_GROUPS, CountingJob
 from streamscale.engine.state import core_pacer
 from streamscale.graph.key_groups import hash_keys
-from streamscale.storage.s3 import _merge_ranges
+from streamscale.storage.base import merge_ranges
 
 PREFIX_READS_PER_S = 5500
 LINK_BYTES_PER_S = 125e6
@@ -51,7 +51,7 @@ def limit_reads(object_store, reads_per_s):
     requests, link = RateLimit(reads_per_s), RateLimit(LINK_BYTES_PER_S)
 
     def get_limited_ranges(path, ranges):
-        sizes = [end - start for start, end in zip(*_merge_ranges(ranges), strict=True)]
+        sizes = [end - start for start, end in zip(*merge_ranges(ranges), strict=True)]
         request_sizes.extend(sizes)
         requests.consume_units(len(sizes))
         time.sleep(0.03 + 0.12 * (random.random() < 0.05))

@@ -29,6 +29,8 @@ _MIN_HOT_OWNER_SHARE = 0.9  # of the largest share: a subtask with less is on a 
 # key groups below this fraction of a subtask move in runs from one old owner (journal/many-machines.md).
 _MAX_SCATTERED_PAIR_COUNT = 256
 _MAX_RUN_ELEMENT_WEIGHT = 0.05
+# A recovery moves no survivor's key groups unless the busiest subtask's load would otherwise grow by more than this.
+_MAX_RECOVERY_EXCESS = 0.05
 
 Owners = NDArray[np.int64]
 Senders = NDArray[np.uint16]  # each key group's subtask in the previous assignment
@@ -105,8 +107,48 @@ def build_recovery_assignment(
     }
     key_group_count = len(previous.get_owners(next(iter(placement))))
     stats = {group: each._replace(moves_in_runs=True) for group, each in stats.items()}
-    owners = build_assignment(generation, changed, key_group_count, previous, stats, shares).owners
+    owners = {}
+    for group, slots in changed.items():
+        owners[group] = (
+            _assign_lost_key_groups(previous, group, slots, shares.get(group), stats.get(group))
+            or build_assignment(generation, {group: slots}, key_group_count, previous, stats, shares).owners[group]
+        )
     return Assignment(generation, placement, previous.owners | owners, shares)
+
+
+def _assign_lost_key_groups(
+    previous: Assignment,
+    group: str,
+    subtask_slots: tuple[Slot, ...],
+    shares: tuple[float, ...] | None,
+    stats: KeyGroupStats | None,
+) -> bytes | None:
+    """Return owners in which survivors keep their state, and only those with a larger share gain any.
+
+    Return None if that misses the shares: a survivor's has fallen, or a lost key group is too large.
+    """
+    slot_shares = get_slot_shares(subtask_slots, shares)
+    held = get_slot_shares(previous.placement[group], previous.shares.get(group))
+    slots, targets = {slot: index for index, slot in enumerate(slot_shares)}, np.array(list(slot_shares.values()))
+    growths = 1 - np.array([held.get(slot, 0.0) for slot in slots]) / targets
+    inherited, receivers = _get_slot_indexes(previous, group, slots), np.flatnonzero(growths > growths.max() / 4)
+    if stats is None or not stats.state_bytes.any() or not len(receivers) or growths.min() < -LOAD_TOLERANCE:
+        return None
+    receiver_indexes = np.full(len(slots) + 1, _UNASSIGNED)  # the last element maps _UNASSIGNED to itself
+    receiver_indexes[receivers] = np.arange(len(receivers))
+    is_affected = np.isin(inherited, [_UNASSIGNED, *receivers])
+    sizes = stats.state_bytes.astype(np.float64)
+    loads = stats.loads.astype(np.float64) if stats.loads.any() else sizes
+    balancer = _Balancer(
+        receiver_indexes[inherited[is_affected]], targets[receivers], loads[is_affected], sizes[is_affected], 0.0
+    )
+    owners = inherited.copy()
+    owners[is_affected] = receivers[balancer.compute_owners(previous.get_owners(group)[is_affected], True)]
+    max_load = max(loads.sum() / len(slots), _sum_with_offsets(inherited, loads, targets).max())
+    is_balanced = _sum_with_offsets(owners, loads, targets).max() <= (1 + _MAX_RECOVERY_EXCESS) * max_load
+    if not is_balanced or _sum_with_offsets(owners, sizes, targets).max() > stats.max_subtask_bytes:
+        return None
+    return _split_among_subtasks(owners, [slots[slot] for slot in subtask_slots]).tobytes()
 
 
 def find_moved_key_groups(previous: Assignment, current: Assignment, group: str) -> KeyGroupMask:

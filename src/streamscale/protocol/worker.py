@@ -283,6 +283,15 @@ class DeployRequest(Message):
     """The worker lacks the base of Deploy.delta. The attempt's other messages wait for a Deploy without one."""
 
 
+class RestoreProgress(Message):
+    """A worker that reads segments for its Deploy has loaded their rows. It is sent again once it has the values."""
+
+    duration_s: float  # since the Deploy, like the counts
+    request_count: int
+    read_bytes: int
+    is_complete: bool
+
+
 class Prefetched(Message):
     generation: int
     epoch: int
@@ -384,6 +393,7 @@ WorkerEvent = (
     EpochDone
     | SourceBacklog
     | DeployRequest
+    | RestoreProgress
     | Prefetched
     | Published
     | PartPublished

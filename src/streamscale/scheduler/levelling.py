@@ -1,7 +1,6 @@
 """Spreads one job over given nodes so that its busiest worker has the least load. See journal/node-speed.md."""
 
 import itertools
-import math
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
@@ -11,12 +10,14 @@ from numpy.typing import NDArray
 
 from streamscale.graph.assignment import Slot, get_slot_shares
 from streamscale.scheduler.demand import (
+    FIXED_LOAD_FRACTION,
     WORKER_MEMORY_BYTES,
     JobDemand,
     NodeResources,
     WeightedPlacement,
     divide_among_subtasks,
 )
+from streamscale.scheduler.receivers import MAX_SURVIVOR_GROWTH, count_receivers, select_receivers
 from streamscale.scheduler.shares import (
     LOAD_TOLERANCE,
     MIN_RELATIVE_SHARE,
@@ -26,9 +27,6 @@ from streamscale.scheduler.shares import (
     compute_shares,
 )
 
-# Each receiver of a lost subtask's key groups reads its segments, so only as many take part as keep their growth
-# below this fraction. See journal/wide-rescale.md.
-MAX_SURVIVOR_GROWTH = 0.03
 # Sending and receiving as much state as the average worker has counts as this much excess load.
 _MOVED_STATE_PENALTY = 0.08
 SMALL_STATE_BYTES = 16 * 2**20  # moves in a fraction of a second
@@ -129,6 +127,7 @@ class _Leveller:
         self._max_worker_counts = np.bincount(self._nodes, self._held_shares.any(axis=0), len(resources)) + np.array(
             [max(0, node.free_memory_bytes) // WORKER_MEMORY_BYTES for node in resources]
         )
+        self._tolerated_loads = self._compute_tolerated_loads()
 
     def compute_result(self) -> LevellingResult | None:
         subtasks = self._add_missing_subtasks(self._keep_subtasks())
@@ -149,15 +148,32 @@ class _Leveller:
     def _needs_moves(self, solution: _Solution) -> bool:
         """A job that fits one worker is not split only because its node is full."""
         single_worker_load = self._group_loads.sum() / self._table.speeds[solution.subtasks.workers].min()
+        is_excess = solution.loads > self._tolerated_loads[solution.subtasks.workers] + LOAD_TOLERANCE
         return bool(
-            min(single_worker_load, solution.loads.max())
+            min(single_worker_load, (solution.loads * is_excess).max())
             > max(self._options.limit, self._options.move_limit) + LOAD_TOLERANCE
         )
 
+    def _compute_tolerated_loads(self) -> Floats:
+        """Return the load that each worker keeps, even above the limit.
+
+        In a recovery, the job waits for all state that moves. So it corrects only the imbalance that the loss causes.
+        """
+        if not self._options.lost_slots or self._group_bytes.sum() <= SMALL_STATE_BYTES:
+            return np.zeros(len(self._slots))
+        groups, workers = np.nonzero(self._held_shares)
+        shares = self._held_shares[groups, workers]
+        work = self._group_loads[groups] * (shares + FIXED_LOAD_FRACTION * (1 / self._worker_counts[groups] - shares))
+        table = self._build_table(Subtasks(groups, workers, shares))
+        loads = table.sum_thread_loads(workers, work)
+        return (1 + MAX_SURVIVOR_GROWTH) * np.maximum(loads, table.sum_node_loads(loads)) * (loads > 0)
+
     def _solve_shares(self, subtasks: Subtasks) -> _Solution:
-        limit, worker_loads = self._options.limit, np.zeros(len(self._slots))
+        limits, worker_loads = np.maximum(self._options.limit, self._tolerated_loads), np.zeros(len(self._slots))
         table, is_hot = self._build_table(subtasks), self._get_hot_work(subtasks) > 0
-        shares, loads = compute_shares(table, subtasks, self._group_loads, self._is_divisible, limit, is_hot)
+        shares, loads = compute_shares(
+            table, subtasks, self._group_loads, self._is_divisible, limits[subtasks.workers], is_hot
+        )
         worker_loads[subtasks.workers] = loads
         held_shares, group_bytes = (
             self._held_shares[subtasks.groups, subtasks.workers],
@@ -168,7 +184,7 @@ class _Leveller:
         )
         transfer_cost = self._state_penalty * np.linalg.norm((self._held_bytes + changes) * self._byte_costs, 4)
         return _Solution(
-            subtasks, shares, loads, float(np.linalg.norm(np.maximum(worker_loads - limit, 0), 4) + transfer_cost)
+            subtasks, shares, loads, float(np.linalg.norm(np.maximum(worker_loads - limits, 0), 4) + transfer_cost)
         )
 
     def _get_displaced_hot_work(self, subtasks: Subtasks) -> Floats:
@@ -227,6 +243,10 @@ class _Leveller:
     def _estimate_shares(self, subtasks: Subtasks) -> Floats:
         """Return the shares by weight alone, once the missing subtasks have been added with a weight of 1."""
         total_weights = np.bincount(subtasks.groups, subtasks.weights - 1, len(self._demand)) + self._worker_counts
+        if self._options.lost_slots:
+            total_weights = np.maximum(
+                self._worker_counts, np.bincount(subtasks.groups, subtasks.weights, len(self._demand))
+            )
         shares: Floats = subtasks.weights / total_weights[subtasks.groups]
         return shares
 
@@ -266,9 +286,27 @@ class _Leveller:
                 count += 1
             if not count:
                 return None
-            receiver_count = math.ceil((worker_count - count) / MAX_SURVIVOR_GROWTH)
-            subtasks.weights[np.flatnonzero(subtasks.groups == group)[:receiver_count]] += MAX_SURVIVOR_GROWTH
+            if count < worker_count:
+                self._spread_missing_weight(subtasks, group)
         return subtasks
+
+    def _spread_missing_weight(self, subtasks: Subtasks, group: int) -> None:
+        """Raise the weights of some of group's subtasks by those of the subtasks that have no worker."""
+        members, shares = np.flatnonzero(subtasks.groups == group), self._estimate_shares(subtasks)
+        workers, missing_count = subtasks.workers[members], int(self._worker_counts[group]) - len(members)
+        missing_weight = max(0.0, self._worker_counts[group] - subtasks.weights[members].sum())
+        lost_bytes = self._group_bytes[group] * missing_weight / self._worker_counts[group]
+        count = count_receivers(max(missing_count, missing_weight), lost_bytes, len(members))
+        work = self._group_loads[subtasks.groups] * shares
+        loads = self._build_table(subtasks).sum_thread_loads(subtasks.workers, work)[workers]
+        is_overloaded = loads > max(self._options.limit / (1 + MAX_SURVIVOR_GROWTH), np.median(loads) + LOAD_TOLERANCE)
+        added_bytes = self._sum_added_bytes(subtasks, shares)
+        receivers = members[
+            select_receivers(
+                count, lost_bytes / count, self._nodes[workers], loads, is_overloaded, added_bytes, self._free_bytes
+            )
+        ]
+        subtasks.weights[receivers] *= 1 + missing_weight / subtasks.weights[receivers].sum()
 
     def _iterate_moves(self, solution: _Solution) -> Iterator[Subtasks]:
         """Yield solution with one subtask of a busy worker moved or swapped, the most promising first."""
@@ -289,7 +327,7 @@ class _Leveller:
 
         moves: list[tuple[float, list[int], list[int]]] = []  # (predicted gain per price, subtasks, their new workers)
         for source in np.argsort(-priorities, kind="stable")[: 2 * _TRIAL_COUNT].tolist():
-            if loads[source] <= self._options.limit:
+            if loads[source] <= max(self._options.limit, self._tolerated_loads[workers[source]]):
                 continue
             group, worker, work = groups[source], workers[source], fixed_work[source] + hot_work[source]
             is_allowed = self._find_allowed_workers(subtasks, shares, group, shares[source])

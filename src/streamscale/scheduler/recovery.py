@@ -1,6 +1,5 @@
 """What a coordinator decides without a controller: where lost subtasks restart, and whether state fits."""
 
-import math
 from collections import Counter
 from collections.abc import Mapping, Set
 from typing import NamedTuple
@@ -18,7 +17,8 @@ from streamscale.scheduler.demand import (
     get_total_slots,
     get_transit_bytes,
 )
-from streamscale.scheduler.levelling import MAX_SURVIVOR_GROWTH, LevellingOptions, level_job
+from streamscale.scheduler.levelling import LevellingOptions, level_job
+from streamscale.scheduler.receivers import MAX_SURVIVOR_GROWTH, count_receivers
 
 # A worker at most this busy catches up quickly, so no load is moved off it.
 MIN_LOAD_LIMIT = 0.7
@@ -53,7 +53,7 @@ class _Loss(NamedTuple):
 
     @property
     def receiver_count(self) -> int:
-        return min(self.survivor_count, math.ceil(self.lost_count / MAX_SURVIVOR_GROWTH))
+        return count_receivers(self.lost_count, self.state_bytes, self.survivor_count)
 
 
 def find_state_overflow(

@@ -52,14 +52,14 @@ def compute_shares(
     subtasks: Subtasks,
     group_loads: Floats,
     is_divisible: NDArray[np.bool_],
-    limit: float,
+    limit: Floats | float,
     is_hot: NDArray[np.bool_] | bool = False,
 ) -> tuple[Floats, Floats]:
     """Return each subtask's share of its group, and the load of its worker or node, whichever is higher.
 
     This is iterative proportional fitting. Shares start in proportion to weights, and only workers above limit are
     discounted, so no state moves unless a worker needs it. A group that is not divisible keeps equal shares.
-    is_hot is by subtask. A hot one is not discounted, since that would only move its large key group to another.
+    limit and is_hot are by subtask. A hot one is not discounted, since that would only move its large key group.
     """
     groups, workers, weights = subtasks
     totals, is_weighted = group_loads[groups], is_divisible[groups]

@@ -14,6 +14,8 @@ from streamscale.errors import InvalidInputError
 
 Result = TypeVar("Result")
 
+_MAX_MERGED_GAP_BYTES = 256 << 10
+
 
 class StoreError(Exception):
     """The message names the store, the object and the cause."""
@@ -184,6 +186,19 @@ class ObjectStore(ABC):
 
     @abstractmethod
     def _delete(self, paths: list[str]) -> None: ...
+
+
+def merge_ranges(ranges: Sequence[tuple[int, int]]) -> tuple[list[int], list[int]]:
+    """Return the starts and ends of the spans in which a remote store reads ranges, with one request for each."""
+    starts: list[int] = []
+    ends: list[int] = []
+    for offset, length in sorted(ranges):
+        if ends and offset - ends[-1] <= _MAX_MERGED_GAP_BYTES:
+            ends[-1] = max(ends[-1], offset + length)
+        else:
+            starts.append(offset)
+            ends.append(offset + length)
+    return starts, ends
 
 
 def _to_buffers(data: Buffer | Sequence[Buffer]) -> Sequence[Buffer]:

@@ -19,7 +19,7 @@ from obstore.exceptions import AlreadyExistsError, BaseError, GenericError
 from streamscale.backoff import compute_backoff_s
 from streamscale.buffers import Buffer
 from streamscale.errors import InvalidInputError
-from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectStore, Result
+from streamscale.storage.base import CorruptObjectError, ObjectInfo, ObjectStore, Result, merge_ranges
 from streamscale.storage.hedging import RequestHedger
 from streamscale.storage.write_throttle import WriteThrottle
 
@@ -39,7 +39,6 @@ _THROTTLING_REPLY = re.compile("SlowDown|status code: 429 ")
 _MAX_ERROR_LENGTH = 1000
 _CREATE_RETRY_WINDOW_S = 1.0
 _CREATE_RETRY_DELAY_S = 0.1
-_MAX_MERGED_GAP_BYTES = 256 << 10
 # S3 counts each deleted key as a write. obstore would send 20,000 at once, which can get uploads throttled.
 _MAX_KEYS_PER_DELETE = 500
 # S3 limits one PUT to 5 GB, and each request must finish within _TRANSFER_TIMEOUT.
@@ -164,7 +163,7 @@ class S3Store(ObjectStore):
             return error
 
     def _get_ranges(self, path: str, ranges: list[tuple[int, int]]) -> list[bytes]:
-        starts, ends = _merge_ranges(ranges)
+        starts, ends = merge_ranges(ranges)  # obstore's own merging panics on a truncated object
         try:
             request = partial(self._client.get_ranges, path, starts=starts, ends=ends, coalesce=0)
             spans = self._read_hedger.run_request(request, sum(ends) - sum(starts))
@@ -189,19 +188,6 @@ class S3Store(ObjectStore):
     def _delete(self, paths: list[str]) -> None:
         for start in range(0, len(paths), _MAX_KEYS_PER_DELETE):
             self._run_write(partial(self._client.delete, paths[start : start + _MAX_KEYS_PER_DELETE]))
-
-
-def _merge_ranges(ranges: list[tuple[int, int]]) -> tuple[list[int], list[int]]:
-    """Return the starts and ends of the spans to request. obstore's own merging panics on a truncated object."""
-    starts: list[int] = []
-    ends: list[int] = []
-    for offset, length in sorted(ranges):
-        if ends and offset - ends[-1] <= _MAX_MERGED_GAP_BYTES:
-            ends[-1] = max(ends[-1], offset + length)
-        else:
-            starts.append(offset)
-            ends.append(offset + length)
-    return starts, ends
 
 
 def _create_client(url: str, timeout: timedelta, max_retries: int) -> obstore.store.S3Store:

@@ -86,6 +86,17 @@ async def test_segment_over_a_limit_is_not_shared(store, tmp_path, monkeypatch, 
     assert store.get_ranges.call_count == len(SLOTS)
 
 
+async def test_only_the_rows_of_a_large_segment_are_shared(store, tmp_path, monkeypatch):
+    for name, value in {"MAX_SHARED_BYTES": 70, "_MAX_HEADER_BYTES": 0, "_MAX_ROW_BYTES": 15}.items():
+        monkeypatch.setattr(shared_reads, name, value)
+    monkeypatch.setattr(shared_reads, "_REPLY_TIMEOUT_S", 3600)
+    monkeypatch.setattr(shared_reads, "_RETENTION_S", 3600)
+    _, readers = await start_workers(store, tmp_path)
+    await verify_reads(readers)
+    assert [reader.counts.request_count for reader in readers] == [0, 0, 0, 1]
+    assert store.get_ranges.call_count == 2
+
+
 async def test_reader_gets_the_error_of_the_store(store, tmp_path):
     _, readers = await start_workers(store, tmp_path)
     store.delete(SEGMENT.location.path)

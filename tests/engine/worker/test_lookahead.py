@@ -1,7 +1,7 @@
 import random
 import threading
 
-from streamscale.protocol.worker import EpochDone
+from streamscale.protocol.worker import EpochDone, RestoreProgress
 from tests.engine.operators.test_keyed_state import run_checkpoint
 from tests.engine.operators.test_operators import define_job
 
@@ -40,3 +40,18 @@ def test_restoring_worker_requests_later_epochs_while_the_first_waits(start_work
     is_available.set()
     harness.checkpoint()
     assert harness.output["output"] == {key: [True] for key in (0, 10, 50, 90)} and len(requests) == 3
+
+
+def test_only_a_worker_that_reads_segments_reports_its_restore(start_workers):
+    events = [(key, 0, 0) for key in range(KEY_COUNT)]
+    harness = start_workers(define_job(events, lambda each: each.process("state", keep_document, state=bytes)), 1)
+    run_checkpoint(harness, KEY_COUNT)
+    harness.deploy(harness.assignment)
+    harness.checkpoint()
+    assert not harness.get_events(RestoreProgress)
+    harness.kill_worker(*harness.workers)
+    harness.deploy(harness.assignment)
+    harness.run_until(lambda: harness.get_events(RestoreProgress, is_complete=True))
+    rows, values = harness.get_events(RestoreProgress)
+    assert 0 < rows.request_count <= values.request_count
+    assert rows.duration_s < values.duration_s and values.read_bytes > KEY_COUNT * VALUE_BYTES

@@ -13,6 +13,7 @@ from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs.acknowledgements import CheckpointDraft
 from streamscale.cluster.coordinator.epochs.publication_drain import PublicationDrain
 from streamscale.cluster.coordinator.recovery.retries import STABLE_ATTEMPT_S, RetryPolicy
+from streamscale.cluster.coordinator.recovery.trace import RecoveryTrace
 from streamscale.cluster.coordinator.rescaling.planning import AssignmentPlanner
 from streamscale.cluster.coordinator.rescaling.requests import (
     WITHDRAWAL_REASON,
@@ -72,6 +73,8 @@ class JobMachine:
         self._cancel_deadline_s = math.inf
         self._drain: PublicationDrain | None = None  # while it is set, the state stays Waiting
         self._failed_at_s: float | None = None  # the first failure since the last attempt that committed
+        self._checkpointed_at_s = context.committed.checkpoint_time_s or now_s
+        self._trace: RecoveryTrace | None = None
         self._reservation_updater = ReservationUpdater(context, now_s)
         self._outcomes = OutcomeReporter(context)
         end_orphaned_rescale(context, "another coordinator took over the job", now_s)
@@ -215,12 +218,17 @@ class JobMachine:
             text = f"Attempt {context.attempt} ended: {event.reason}"
             context.record_event(JobEvent(now_s, "crash" if event.is_failure else "info", text))
             self._failed_at_s = (self._failed_at_s or now_s) if event.is_failure else None
+            self._trace = self._trace if event.is_failure else None
+            if event.is_failure and isinstance(previous, WithAttempt) and previous.attempt.has_checkpoint:
+                self._trace = RecoveryTrace(self._checkpointed_at_s, context.freshness.covered_until_s, now_s)
             if event.refusing_nodes:
                 self._retries.record_refusals(event.refusing_nodes, event.reason, now_s)
         elif isinstance(state, WithLaunch):
             self._retries.clear_lost_nodes()
         elif isinstance(previous, WithLaunch):
             self._retries.record_workers_started()
+        if self._trace and (isinstance(state, WithLaunch) or isinstance(previous, WithLaunch)):
+            self._trace.record_phase("launched" if isinstance(state, WithLaunch) else "deployed", now_s)
 
     def _handle_attempt_event(self, slot: Slot, event: protocol.WorkerEvent, now_s: float) -> None:
         match event, self.state:
@@ -240,6 +248,8 @@ class JobMachine:
                 attempt.handle_backlog(slot.node_id, backlog)
             case protocol.DeployRequest(), WithAttempt(attempt=attempt):
                 attempt.handle_deploy_request(slot)
+            case protocol.RestoreProgress() as progress, WithAttempt() if self._trace:
+                self._trace.record_progress(slot, progress, now_s)
             case protocol.PartPublished() as published, WithAttempt(attempt=attempt):
                 attempt.handle_part_published(published)
             case protocol.OutputLost(covered_until_s=covered_until_s), WithAttempt(attempt=attempt):
@@ -381,6 +391,13 @@ class JobMachine:
         context.measurements.record_checkpoint(now_s)
         target_s = context.record.settings.freshness_target_s
         context.pacer.catch_up.record_commit(context.freshness.covered_until_s, draft.cut_time_s, now_s, target_s)
+        self._checkpointed_at_s = now_s
+        if trace := self._trace:
+            if line := trace.record_commit(
+                context.freshness.covered_until_s, target_s, context.pacer.is_backlogged, now_s
+            ):
+                context.log_message(line)
+            self._trace = None if trace.is_complete else trace
         if draft.epoch == attempt.restored_epoch + 1:
             text = f"Attempt {context.attempt} is running from epoch {attempt.restored_epoch}"
             text += f". Its first checkpoint took {now_s - attempt.started_at_s:.1f} s"

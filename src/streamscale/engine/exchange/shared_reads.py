@@ -1,4 +1,4 @@
-"""Lets the workers that divide a lost subtask read each of its small segments from the checkpoint store only once.
+"""Lets the workers that divide a lost subtask read its rows and small segments from the checkpoint store only once.
 
 One subtask that owns a part of a segment downloads it and serves the others. See journal/wide-outage.md.
 """
@@ -6,7 +6,7 @@ One subtask that owns a part of a segment downloads it and serves the others. Se
 import asyncio
 import itertools
 import zlib
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -17,11 +17,13 @@ from streamscale.checkpoint.references import ObjectRange, SegmentRef
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.spec import JobGraph
 from streamscale.protocol.worker import Deploy
-from streamscale.storage.base import ObjectStore, StoreError
+from streamscale.storage.base import ObjectStore, StoreError, merge_ranges
 from streamscale.transport.connection import Connection, ConnectionHandler, FrameHandler
 
-# A reader gets the smallest segments, up to this total, from one server. Its core and link would delay any more.
+# A server holds up to this total for a reader, half of it for whole segments. Its core and link would delay any more.
 MAX_SHARED_BYTES = 8 << 20
+# Estimates of where a segment's values start. A read beyond the estimate goes to the checkpoint store.
+_MAX_HEADER_BYTES, _MAX_ROW_BYTES = 1024, 64
 # Of two owners, one usually wrote the segment and does not read it.
 _MIN_OWNER_COUNT = 3
 MAX_CACHED_BYTES = 32 << 20
@@ -32,6 +34,11 @@ _REPLY_TIMEOUT_S = 2.0
 
 Ranges = Sequence[tuple[int, int]]  # (offset in the object, length)
 Connect = Callable[[str, FrameHandler, ConnectionHandler], Awaitable[Connection]]
+
+
+class ReadCounts(msgspec.Struct):
+    request_count: int = 0  # to the checkpoint store
+    read_bytes: int = 0  # from there or from a server
 
 
 class _Request(msgspec.Struct, array_like=True):
@@ -110,6 +117,7 @@ class SharedSegmentReader:
 
     def __init__(self, store: ObjectStore, connect: Connect, loop: asyncio.AbstractEventLoop) -> None:
         self.read_thread_count = store.read_thread_count
+        self.counts = ReadCounts()  # since route_segments
         self._store = store
         self._connect = connect
         self._loop = loop
@@ -119,13 +127,14 @@ class SharedSegmentReader:
     def route_segments(self, deploy: Deploy, graph: JobGraph) -> None:
         routes: dict[str, list[tuple[ObjectRange, str]]] = {}
         addresses = dict(deploy.addresses) if deploy.shares_reads else {}
-        shared_bytes = Counter[Slot]()
-        for segment in sorted(deploy.segments, key=lambda each: each.location.length) if deploy.shares_reads else ():
+        served_segments = defaultdict[Slot, list[SegmentRef]](list)
+        for segment in deploy.segments if deploy.shares_reads else ():
             if slot := _select_server(segment, deploy.assignment, graph.group_names[segment.info.operator]):
-                shared_bytes[slot] += segment.location.length
-                if shared_bytes[slot] <= MAX_SHARED_BYTES:
-                    routes.setdefault(segment.location.path, []).append((segment.location, addresses[slot]))
-        self._routes = routes
+                served_segments[slot].append(segment)
+        for slot, segments in served_segments.items():
+            for location in _select_shared_ranges(segments):
+                routes.setdefault(location.path, []).append((location, addresses[slot]))
+        self._routes, self.counts = routes, ReadCounts()
 
     def get_ranges(self, path: str, ranges: Ranges) -> list[bytes]:
         """Any thread but the I/O thread may call it."""
@@ -133,15 +142,33 @@ class SharedSegmentReader:
             if all(0 <= offset - segment.offset <= segment.length - length for offset, length in ranges):
                 request = self._request_ranges(address, segment, ranges)
                 if (chunks := asyncio.run_coroutine_threadsafe(request, self._loop).result()) is not None:
+                    self.counts.read_bytes += sum(map(len, chunks))
                     return chunks
                 self._routes.pop(path, None)
-        return self._store.get_ranges(path, ranges)
+        chunks, (starts, ends) = self._store.get_ranges(path, ranges), merge_ranges(ranges)
+        self.counts.request_count += len(starts)
+        self.counts.read_bytes += sum(ends) - sum(starts)
+        return chunks
 
     async def _request_ranges(self, address: str, segment: ObjectRange, ranges: Ranges) -> list[bytes] | None:
         if address not in self._clients:
             self._clients[address] = _SegmentClient(self._connect, address)
             self._loop.call_later(_RETENTION_S, lambda: self._clients.pop(address).close())
         return await self._clients[address].request_ranges(segment, ranges)
+
+
+def _select_shared_ranges(segments: list[SegmentRef]) -> list[ObjectRange]:
+    """Return one server's small segments, and of the others the part before the values, which takes two requests."""
+    ranges, total_bytes = [], 0
+    for segment in sorted(segments, key=lambda each: each.location.length):
+        info, location = segment.info, segment.location
+        if total_bytes + location.length > MAX_SHARED_BYTES / 2:
+            prefix_bytes = _MAX_HEADER_BYTES + _MAX_ROW_BYTES * (info.key_group_count + info.row_count)
+            location = ObjectRange(location.path, location.offset, min(location.length, prefix_bytes))
+        if total_bytes + location.length <= MAX_SHARED_BYTES:
+            ranges.append(location)
+            total_bytes += location.length
+    return ranges
 
 
 def _select_server(segment: SegmentRef, assignment: Assignment, group: str) -> Slot | None:

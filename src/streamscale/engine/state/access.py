@@ -51,6 +51,11 @@ class StateAccess:
         return self._steps.restore_task is not None
 
     @property
+    def is_downloading(self) -> bool:
+        """Whether a restore has loaded its rows, but not all values."""
+        return self._is_downloading and self._table.count_remote_bytes() > 0
+
+    @property
     def max_value_bytes(self) -> int:
         """An upper bound of the bytes that one key has outside its row."""
         return sum([value_log.max_value_bytes for value_log in self._table.value_logs.values()])

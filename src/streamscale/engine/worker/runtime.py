@@ -12,6 +12,7 @@ from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochOverrun
 from streamscale.engine.worker.failures import describe_failure
 from streamscale.engine.worker.output_capture import take_printed_lines
+from streamscale.engine.worker.restore_monitor import RestoreMonitor
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.engine.worker.work_timer import WorkTimer
 from streamscale.protocol.deploy_bases import DeployBases
@@ -46,6 +47,7 @@ class WorkerRuntime:
         self._attempt_number = -1
         # None before the first Deploy and after a failure.
         self._attempt: Attempt | None = None
+        self._restore_monitor: RestoreMonitor | None = None
         self._bases = DeployBases()
         # From peers that got their Deploy first.
         self._early_messages: list[Incoming] = []
@@ -71,6 +73,8 @@ class WorkerRuntime:
         try:
             self._report_progress()
             task_due_s = math.inf if self._attempt is None else self._attempt.run_next_task()
+            if self._attempt and self._restore_monitor:
+                self._restore_monitor.report_progress()
             return min(self._metrics_due_s + _METRICS_SLACK_S, task_due_s)
         except EpochOverrun as overrun:
             self._environment.marker.set_operator("")
@@ -110,6 +114,7 @@ class WorkerRuntime:
         self._metrics_due_s = time.monotonic() + _METRICS_INTERVAL_S
         self._bases.add_generation(deploy.attempt, deploy.assignment, dict(deploy.addresses))
         self._environment.segment_reader.route_segments(deploy, self._environment.graph)
+        self._restore_monitor = RestoreMonitor(self._environment, deploy.attempt)
         get_context().variables, get_context().submitted_at_s = deploy.variables, deploy.submitted_at_s
         get_context().submitted_files = deploy.submitted_files
         self._attempt = Attempt(self._environment, deploy, self._timer, self._report_progress)

@@ -1,0 +1,28 @@
+"""Reports the progress of a worker's restore, from which the coordinator logs where a recovery's time went."""
+
+import time
+
+from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.protocol.worker import RestoreProgress
+
+
+class RestoreMonitor:
+    """Create it before the attempt, once its segments are routed. A worker that keeps all of its state is silent."""
+
+    def __init__(self, environment: WorkerEnvironment, attempt: int) -> None:
+        self._environment = environment
+        self._attempt = attempt
+        self._started_at_s = time.monotonic()
+        self._has_rows = self._is_complete = False
+
+    def report_progress(self) -> None:
+        if self._is_complete or any(store.is_loading for store in self._environment.stores.values()):
+            return
+        self._is_complete = not any(store.is_downloading for store in self._environment.stores.values())
+        counts = self._environment.segment_reader.counts
+        if counts.read_bytes and (self._is_complete or not self._has_rows):
+            duration_s = time.monotonic() - self._started_at_s
+            self._environment.emit(
+                RestoreProgress(self._attempt, duration_s, counts.request_count, counts.read_bytes, self._is_complete)
+            )
+        self._has_rows = True

@@ -1,0 +1,67 @@
+"""What a wide job with large state downloads after a loss."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from streamscale.graph.assignment import Slot
+from streamscale.graph.balancing import (
+    KeyGroupStats,
+    build_assignment,
+    build_recovery_assignment,
+    find_moved_key_groups,
+)
+from streamscale.scheduler.demand import GroupDemand, NodeResources, WeightedPlacement, compute_peak_worker_load
+from streamscale.scheduler.recovery import place_lost_subtasks
+
+NODE_COUNT, GROUP_COUNT, KEY_GROUP_COUNT, KEY_GROUP_BYTES = 150, 8, 16384, 5 << 20
+NODE_IDS = [f"n{index:03}" for index in range(NODE_COUNT)]
+PLACEMENT = {f"g{index}": tuple(Slot(node_id, index) for node_id in NODE_IDS) for index in range(GROUP_COUNT)}
+DEMAND = dict.fromkeys(PLACEMENT, GroupDemand(NODE_COUNT, 0.75 * NODE_COUNT, KEY_GROUP_COUNT * KEY_GROUP_BYTES))
+CURRENT = build_assignment(1, PLACEMENT, KEY_GROUP_COUNT)
+
+
+def recover_job(lost_ids, speeds=None, full_ids=()):
+    """Return the shares, the bytes that each node downloads, and the bytes that the lost nodes held."""
+    nodes = {
+        key: NodeResources(GROUP_COUNT, 0.25 * GROUP_COUNT, 2**34, 0 if key in full_ids else 2**36)
+        for key in NODE_IDS
+        if key not in lost_ids
+    }
+    for key, speed in (speeds or {}).items():
+        nodes[key].speed = speed
+    lost_slots = {slot for slot in CURRENT.get_slots() if slot.node_id in lost_ids}
+    target = place_lost_subtasks(WeightedPlacement(PLACEMENT), lost_slots, DEMAND, nodes)
+    loads = np.random.default_rng(0).lognormal(0, 0.3, KEY_GROUP_COUNT)
+    stats = dict.fromkeys(PLACEMENT, KeyGroupStats(loads, np.full(KEY_GROUP_COUNT, KEY_GROUP_BYTES)))
+    assignment = build_recovery_assignment(2, target.placement, target.shares, CURRENT, stats)
+    node_bytes, lost_bytes = Counter(), 0
+    for group, slots in assignment.placement.items():
+        for owner in assignment.get_owners(group)[find_moved_key_groups(CURRENT, assignment, group)]:
+            node_bytes[slots[owner].node_id] += KEY_GROUP_BYTES
+        lost_bytes += KEY_GROUP_BYTES * sum(
+            PLACEMENT[group][owner] in lost_slots for owner in CURRENT.get_owners(group)
+        )
+    return target, node_bytes, lost_bytes
+
+
+@pytest.mark.parametrize("lost_count", [1, 8])
+def test_nodes_share_the_download_and_survivors_keep_their_state(lost_count):
+    target, node_bytes, lost_bytes = recover_job(NODE_IDS[70 : 70 + lost_count])
+    assert node_bytes.total() == lost_bytes
+    assert max(node_bytes.values()) < 3 * lost_bytes / NODE_COUNT
+    assert compute_peak_worker_load(target, DEMAND) < 0.75 * max(1.04, NODE_COUNT / (NODE_COUNT - lost_count) + 0.01)
+
+
+def test_slow_nodes_keep_their_state_and_get_none():
+    speeds = dict.fromkeys(NODE_IDS[:20], 0.7)
+    _, node_bytes, lost_bytes = recover_job(NODE_IDS[70:71], speeds)
+    assert node_bytes.total() == lost_bytes
+    assert node_bytes.keys().isdisjoint(speeds)
+
+
+def test_full_disks_keep_their_state_and_get_none():
+    _, node_bytes, lost_bytes = recover_job(NODE_IDS[70:71], full_ids=NODE_IDS[:20])
+    assert node_bytes.total() == lost_bytes
+    assert node_bytes.keys().isdisjoint(NODE_IDS[:20])
