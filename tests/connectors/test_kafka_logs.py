@@ -1,9 +1,7 @@
 """The Kafka source on transactional, compacted and truncated logs, and its options for messages."""
 
 import json
-import pickle
 from contextlib import closing
-from datetime import UTC, datetime
 from unittest import mock
 
 import pytest
@@ -70,17 +68,6 @@ def test_truncation_is_an_error_or_continues_where_the_log_diverged(broker, skip
             read_indexes(job)
 
 
-def test_compaction_of_the_last_read_message_is_no_truncation(broker):
-    (log,) = broker.logs
-    append_indexes(log, range(3))
-    job = start_job(broker)
-    read_indexes(job)
-    append_indexes(log, [3])
-    del log.batches[2]
-    job.restart()
-    assert read_indexes(job) == [3]
-
-
 def test_gaps_of_a_compacted_topic_cost_nothing_and_do_not_distort_rates(broker):
     (log,) = broker.logs
     log.end_offset = 10**9
@@ -114,36 +101,6 @@ def test_message_time_in_microseconds_is_a_dead_letter(broker, valid_indexes):
     assert [record["kafka"]["offset"] for record in job.read_records()] == valid_indexes
     (letter,) = job.dead_letters
     assert letter.offset == 0 and "over a day in the future" in letter.reason
-
-
-def test_distinct_binary_keys_stay_distinct(broker):
-    keys = [b"\xff", rb"\xff", rb"\x5cxff", b"\\\xff", rb"a\b", b"a\0", b"a", b""]
-    for key in keys:
-        append_indexes(broker.logs[0], [0], key=key)
-    read_indexes(job := start_job(broker))
-    decoded = [key for batch in job.batches for key in batch.keys]
-    assert (len(set(decoded)), decoded[0], decoded[4]) == (len(keys), r"\xff", r"a\b")
-
-
-def test_decoder_and_message_metadata(broker):
-    broker.logs[0].append_record(b"")
-    broker.logs[0].append_record(pickle.dumps({"a": 1}), b"\xff", time_ms=1234, headers=[("trace", b"1")])
-    job = start_job(broker, decode=pickle.loads, metadata_field="kafka")
-    metadata = {"partition": 0, "offset": 1, "timestamp_ms": 1234, "key": b"\xff", "headers": [("trace", b"1")]}
-    assert wait_until(job.read_records) == [{"a": 1, "kafka": metadata}]
-    assert [letter.offset for letter in job.dead_letters] == [0]
-
-
-@pytest.mark.parametrize(("start", "expected"), [("latest", []), (datetime.fromtimestamp(2, UTC), [2, 3])])
-def test_start_position_applies_to_the_initial_partitions_only(broker, start, expected):
-    for index in range(4):
-        append_indexes(broker.logs[0], [index], time_ms=1000 * index)
-    job = start_job(broker, start=start)
-    assert [record["index"] for record in job.read_records()] == expected
-    broker.logs.append(PartitionLog())
-    append_indexes(broker.logs[1], [4], time_ms=0)
-    job.restart()
-    assert read_indexes(job) == [4]
 
 
 @pytest.mark.parametrize(

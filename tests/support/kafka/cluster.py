@@ -126,6 +126,11 @@ class KafkaCluster:
             )
         )
 
+    def stop_broker(self, node_id):
+        """Kill it, and wait until the others have noticed."""
+        self.brokers[node_id].kill()
+        self.wait_for_metadata(lambda metadata: node_id not in metadata.brokers)
+
     def wait_for_metadata(self, condition):
         """Return the first truthy result of condition(ClusterMetadata)."""
 
@@ -169,6 +174,7 @@ class KafkaCluster:
     def create_producer(self, transactional_id=None, **config):
         config = self._config | {"enable.idempotence": True, "linger.ms": 1} | config
         producer = Producer(config | ({"transactional.id": transactional_id} if transactional_id else {}))
+        producer.list_topics(timeout=TIMEOUT_S)  # Without it, the first message takes a second.
         if transactional_id:
             producer.init_transactions(TIMEOUT_S)
         return producer

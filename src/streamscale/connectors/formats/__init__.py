@@ -1,0 +1,1 @@
+"""Binary formats of message values. Each imports its optional libraries on first use."""
