@@ -2,8 +2,19 @@
 
 from streamscale.connectors.files.file_sinks import JsonLinesSink, ParquetSink
 from streamscale.connectors.files.json_lines import JsonLinesSource
+from streamscale.connectors.formats.avro import Avro
+from streamscale.connectors.formats.protobuf import Protobuf
 from streamscale.connectors.kafka.sink import KafkaSink
 from streamscale.connectors.kafka.source import KafkaSource
 from streamscale.connectors.postgres.sink import PostgresSink
 
-__all__ = ["JsonLinesSink", "JsonLinesSource", "KafkaSink", "KafkaSource", "ParquetSink", "PostgresSink"]
+__all__ = [
+    "Avro",
+    "JsonLinesSink",
+    "JsonLinesSource",
+    "KafkaSink",
+    "KafkaSource",
+    "ParquetSink",
+    "PostgresSink",
+    "Protobuf",
+]

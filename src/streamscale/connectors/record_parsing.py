@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from streamscale.api.connectors import DeadLetter
+from streamscale.connectors.formats.base import is_decode_error
 from streamscale.records.batch import Key, build_keys
 
 MAX_RECORD_BYTES = 4 << 20
@@ -62,7 +63,9 @@ class RecordBlock:
                     self.reject_records(reasons)
                     return results
                 reason = describe_error(StopIteration())  # extend took it for the end of values.
-            except RECORD_ERRORS as error:
+            except Exception as error:
+                if not (isinstance(error, RECORD_ERRORS) or is_decode_error(error)):
+                    raise
                 reason = describe_error(error)
             reasons[len(results) + len(reasons)] = reason
 
@@ -153,8 +156,8 @@ def _verify_key(key: Any) -> None:
 
 def _parse_time_ms(time_format: str, limit_ms: int, value: Any) -> int:
     time_ms: float
-    if time_format == "iso" and isinstance(value, str):
-        parsed = datetime.fromisoformat(value.upper())
+    if isinstance(value, datetime) or (time_format == "iso" and isinstance(value, str)):
+        parsed = value if isinstance(value, datetime) else datetime.fromisoformat(value.upper())
         time_ms = ((parsed if parsed.tzinfo else parsed.replace(tzinfo=UTC)) - _UNIX_EPOCH) // _MILLISECOND
     elif time_format != "iso" and type(value) in (int, float, str):
         number = msgspec.convert(value, int | float, strict=False) if isinstance(value, str) else value

@@ -30,7 +30,7 @@ class Protobuf(MessageFormat):
         if not (isinstance(message_type, type) and hasattr(message_type, "DESCRIPTOR")):
             raise InvalidInputError(f"message_type is {message_type!r}; expected a generated Protobuf message class")
         if registry_url is not None:
-            require_extra("protobuf", "google.type")
+            require_extra("protobuf", "cachetools")
         self._message_type: Any = message_type
         self._registry = None if registry_url is None else SchemaRegistry(registry_url, registry_config)
         self._subject = subject
@@ -39,37 +39,39 @@ class Protobuf(MessageFormat):
     def decode_value(self, content: bytes) -> dict[str, Any]:
         # No plain message starts with a zero byte, since no field has the number 0.
         message = self._message_type.FromString(_remove_header(content) if content[:1] == b"\0" else content)
-        if not message.IsInitialized():
-            raise ValueError(f"the required fields {message.FindInitializationErrors()} are missing")
+        _verify_required_fields(message)
         return _convert_message(message)
 
     def create_encoder(self, topic: str) -> Callable[[Any], bytes]:
-        message_type, get_header = self._message_type, cache(lambda: self._load_header(topic))
+        message_type, header = self._message_type, b"" if self._registry is None else None
 
         def encode_value(value: Any) -> bytes:
+            nonlocal header
             message = value if isinstance(value, message_type) else message_type(**value)
-            if not message.IsInitialized():
-                raise ValueError(f"the required fields {message.FindInitializationErrors()} are missing")
-            content: bytes = message.SerializeToString(deterministic=True)
-            return get_header() + content
+            _verify_required_fields(message)
+            if header is None:
+                header = self._load_header(topic, message)
+            return header + bytes(message.SerializeToString(deterministic=True))
 
         return encode_value
 
-    def _load_header(self, topic: str) -> bytes:
+    def _load_header(self, topic: str, message: Any) -> bytes:
         """The library's serializer also registers the files that the type's file imports."""
-        if self._registry is None:
-            return b""
         from confluent_kafka.schema_registry.protobuf import ProtobufSerializer
         from confluent_kafka.serialization import MessageField, SerializationContext
 
-        subject = self._subject or f"{topic}-value"
+        assert self._registry is not None
+        subject, verb = self._subject or f"{topic}-value", "register" if self._registers_schema else "look up"
         config = {"auto.register.schemas": self._registers_schema, "subject.name.strategy": lambda *_: subject}
-        verb, message = "register" if self._registers_schema else "look up", self._message_type()
         with self._registry.use_client(f"{verb} the schema of subject {subject!r}") as client:
             serialize: Any = ProtobufSerializer(self._message_type, client, config)
-            # The serializer refuses a message without its required fields.
-            empty = type("EmptyMessage", (), {"DESCRIPTOR": message.DESCRIPTOR})
-            return bytes(serialize(message, SerializationContext(topic, MessageField.VALUE)))
+            content: bytes = serialize(message, SerializationContext(topic, MessageField.VALUE))
+        return content[: len(content) - message.ByteSize()]
+
+
+def _verify_required_fields(message: Any) -> None:
+    if not message.IsInitialized():
+        raise ValueError(f"the required fields {message.FindInitializationErrors()} are missing")
 
 
 def _remove_header(content: bytes) -> bytes:
@@ -84,7 +86,7 @@ def _remove_header(content: bytes) -> bytes:
 
 def _convert_message(message: Any) -> dict[str, Any]:
     """Unlike json_format.MessageToDict, this keeps 64-bit integers and bytes. The type's constructor inverts it."""
-    record = {}
+    record: dict[str, Any] = {}
     for name, has_presence, convert in _list_fields(message.DESCRIPTOR):
         if has_presence and not message.HasField(name):
             record[name] = None
@@ -115,5 +117,5 @@ def _build_element_converter(field: Any) -> Converter | None:
     if field.message_type and field.message_type.full_name == "google.protobuf.Struct":
         from google.protobuf.json_format import MessageToDict
 
-        return MessageToDict  # The constructor takes a dictionary for the content of a Struct.
+        return lambda struct: MessageToDict(struct)  # The constructor takes a dictionary as its content.
     return _convert_message if field.message_type else None

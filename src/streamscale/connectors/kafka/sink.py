@@ -7,6 +7,7 @@ import numpy as np
 
 from streamscale.api.connectors import OutputPart, Sink
 from streamscale.connectors.extras import require_extra
+from streamscale.connectors.formats.base import MessageFormat
 from streamscale.connectors.kafka.messages import MessageEncoder, Messages
 from streamscale.connectors.record_parsing import RECORD_ERRORS, FieldSelector
 from streamscale.connectors.rejections import InvalidValuesError, find_rejections
@@ -20,8 +21,8 @@ class KafkaSink(Sink):
     """config adds librdkafka properties. Its transactional.id is the prefix of the sink's IDs.
 
     key, value and headers are field names or functions of the record. By default a message has the record's key, the
-    whole record as its value, and no headers. A value of None is a tombstone. encode turns any other value into bytes,
-    instead of JSON. use_event_time makes the event time the message's timestamp.
+    whole record as its value, and no headers. A value of None is a tombstone. encode, a format or a function, turns any
+    other value into bytes, instead of JSON. use_event_time makes the event time the message's timestamp.
     """
 
     def __init__(
@@ -33,7 +34,7 @@ class KafkaSink(Sink):
         key: FieldSelector | None = None,
         value: FieldSelector | None = None,
         headers: FieldSelector | None = None,
-        encode: Callable[[Any], bytes] | None = None,
+        encode: MessageFormat | Callable[[Any], bytes] | None = None,
         use_event_time: bool = False,
         cursor_topic: str | None = None,
     ) -> None:
@@ -46,7 +47,8 @@ class KafkaSink(Sink):
         self._config = {"bootstrap.servers": servers, **(config or {})}
         self._topic = topic
         self._cursor_topic = cursor_topic or f"{topic}-streamscale-cursors"
-        self._encoder = MessageEncoder(key, value, headers, encode, use_event_time)
+        encode_value = encode.create_encoder(topic) if isinstance(encode, MessageFormat) else encode
+        self._encoder = MessageEncoder(key, value, headers, encode_value, use_event_time)
         self._sessions: dict[tuple[str, ...], SinkSession] = {}
 
     def publish(self, part: OutputPart) -> None:

@@ -10,6 +10,7 @@ import msgspec
 
 from streamscale.api.connectors import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
 from streamscale.connectors.extras import require_extra
+from streamscale.connectors.formats.base import MessageFormat
 from streamscale.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
 from streamscale.connectors.kafka.history import decode_history
 from streamscale.connectors.kafka.message_keys import decode_key
@@ -48,7 +49,7 @@ class KafkaSource(JsonSource):
         *,
         config: Mapping[str, Any] | None = None,
         start: Literal["earliest", "latest"] | datetime | None = None,
-        decode: Callable[[bytes], Any] | None = None,
+        decode: MessageFormat | Callable[[bytes], Any] | None = None,
         metadata_field: str | None = None,
         use_message_time: bool = False,
         **options: Unpack[JsonOptions],
@@ -72,7 +73,9 @@ class KafkaSource(JsonSource):
         self._topic = topic
         self._topic_id = ""  # as of the last poll
         self._start = start or _START_BY_OFFSET_RESET[offset_reset]
-        self.decode_record = decode
+        self._decode_value = decode.decode_value if isinstance(decode, MessageFormat) else decode
+        # A deployment compares how it computes keys. A format only passes on the message's fields, as JSON does.
+        self.decode_record = None if isinstance(decode, MessageFormat) else decode
         self._metadata_field = metadata_field
         self._uses_message_time = use_message_time
         self._initial_partitions: set[str] = set()
@@ -253,11 +256,11 @@ class KafkaSource(JsonSource):
         return block
 
     def _decode_block(self, block: RecordBlock) -> None:
-        if self.decode_record is None:
+        if self._decode_value is None:
             super()._decode_block(block)
         else:
             block.records = block.map_values(
-                self.decode_record, block.contents, lambda error: f"decode raised {error!r}"
+                self._decode_value, block.contents, lambda error: f"decode raised {error!r}"
             )
             if self._schema is not None:
                 block.map_values(partial(msgspec.convert, type=self._schema), block.records)
