@@ -4,12 +4,14 @@ import itertools
 import threading
 import time
 from concurrent.futures import wait
+from functools import partial
 
 import numpy as np
 
 from streamscale.checkpoint.catalog import SegmentCatalog
 from streamscale.checkpoint.references import ObjectRange, SegmentRef
 from streamscale.engine.state.disk_quota import DiskQuota
+from streamscale.engine.state.lent_values import Lender, LenderError
 from streamscale.engine.state.store import StateStore
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.graph.watermark import Watermark
@@ -18,6 +20,7 @@ from streamscale.storage.directory import DirectoryStore
 SCHEMA = {"key": "int64", "due": "int64", "payload": "bytes", "name": "bytes"}
 KEY_GROUP_COUNT = 16
 WORKER_COUNT = 3
+NO_BORROWER = -1
 
 
 class StoreCluster:
@@ -29,6 +32,9 @@ class StoreCluster:
         self.object_store.read_thread_count = 16  # as on S3
         self.catalog = SegmentCatalog()
         self.owners = np.arange(KEY_GROUP_COUNT) % WORKER_COUNT
+        self.borrowers = np.full(KEY_GROUP_COUNT, NO_BORROWER)
+        self.shift_probability = 0.0  # of each key group, after a checkpoint
+        self.remote_value_count = 0  # that borrowers have read
         self.epoch = 0
         self.uses_patches = False  # whether payloads are PatchedValues that change by small edits
         self.object_indexes = itertools.count()
@@ -61,7 +67,9 @@ class StoreCluster:
 
     def route_keys(self, keys):
         keys = np.array(keys, np.int64)
-        key_owners = self.owners[get_key_groups(hash_keys(keys)[0], KEY_GROUP_COUNT)]
+        key_owners = np.where(self.borrowers == NO_BORROWER, self.owners, self.borrowers)[
+            get_key_groups(hash_keys(keys)[0], KEY_GROUP_COUNT)
+        ]
         return [(store, keys[key_owners == worker]) for worker, store in enumerate(self.stores)]
 
     def run_epoch(self, keys, payload_bytes=None, rewrite_fraction=0.0, delete_fraction=0.0):
@@ -144,7 +152,7 @@ class StoreCluster:
 
     def restore(self, owners, lazy=True):
         self.epoch, expected, _ = self.committed
-        self.committed = (self.epoch, expected, owners)
+        self.committed, self.borrowers[:] = (self.epoch, expected, owners), NO_BORROWER
         self.expected, self.owners, self.uncommitted = dict(expected), owners, []
         for worker, store in enumerate(self.stores):
             store.restore(self.epoch, owners == worker, self.catalog.select_segments("count", owners == worker), lazy)
@@ -189,6 +197,27 @@ class StoreCluster:
             store.accept_handover((owners == receiver) & (self.owners != receiver), self.epoch, chunks[receiver])
         self.owners = owners
         return sum(len(chunk) for received in chunks for chunk in received)
+
+    def shift_key_groups(self, borrowers):
+        """A key group that has a borrower must keep it or return."""
+        messages = []
+        for sender, receiver in itertools.permutations(range(WORKER_COUNT), 2):
+            store, is_changed = self.stores[sender], borrowers != self.borrowers
+            if (returned := is_changed & (self.borrowers == sender) & (self.owners == receiver)).any():
+                messages.append((self.stores[receiver].accept_return, store.return_key_groups(returned)))
+            if (lent := is_changed & (self.owners == sender) & (borrowers == receiver)).any():
+                lender = Lender(str(sender), partial(self.read_lent_values, store))
+                messages.append((self.stores[receiver].borrow_key_groups, store.lend_key_groups(lent), lender))
+        for function, *arguments in messages:
+            function(*arguments)
+        self.borrowers = borrowers.copy()
+
+    def read_lent_values(self, store, field_name, rows):
+        self.remote_value_count += len(rows)
+        try:
+            return b"".join(store.read_lent_values(field_name, rows))
+        except LookupError as error:
+            raise LenderError("lender", str(error)) from error
 
     def verify_state(self, due_limit=1000):
         for store, keys in self.route_keys(list(self.expected)):

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from streamscale.engine.state import patched_values, patches
-from tests.engine.state.cluster import KEY_GROUP_COUNT, WORKER_COUNT
+from streamscale.engine.state import loans, patched_values, patches
+from tests.engine.state.cluster import KEY_GROUP_COUNT, NO_BORROWER, WORKER_COUNT
 
 pytestmark = pytest.mark.slow
 
@@ -14,7 +14,16 @@ def draw_owners(cluster):
     return np.where(is_moved, cluster.random.integers(WORKER_COUNT, size=KEY_GROUP_COUNT), cluster.owners)
 
 
-def run_checkpoints(cluster, workload, checkpoint_count, allow_new_bases=True, may_commit=True):
+def shift_randomly(cluster, target_owners):
+    """Lend and return some key groups. None is lent to its owner, nor to the one that prefetches it."""
+    random = cluster.random
+    drawn = random.integers(WORKER_COUNT, size=KEY_GROUP_COUNT)
+    drawn[(drawn == cluster.owners) | (drawn == target_owners) | (cluster.borrowers != NO_BORROWER)] = NO_BORROWER
+    is_changed = random.random(KEY_GROUP_COUNT) < cluster.shift_probability
+    cluster.shift_key_groups(np.where(is_changed, drawn, cluster.borrowers))
+
+
+def run_checkpoints(cluster, workload, checkpoint_count, allow_new_bases=True, may_commit=True, target_owners=None):
     random = cluster.random
     max_key_count, options = workload
     for _ in range(checkpoint_count):
@@ -23,6 +32,8 @@ def run_checkpoints(cluster, workload, checkpoint_count, allow_new_bases=True, m
             cluster.stores[random.integers(WORKER_COUNT)].poll()
         cluster.checkpoint(allow_new_bases)
         cluster.commit(random.integers(3) * may_commit)
+        if cluster.shift_probability and may_commit:
+            shift_randomly(cluster, target_owners)
 
 
 def fail_attempt(cluster):
@@ -36,13 +47,17 @@ def fail_attempt(cluster):
 
 def rescale_cluster(cluster, workload, skips_prefetch):
     random, owners, since_epoch = cluster.random, draw_owners(cluster), 0
+    if cluster.shift_probability:
+        cluster.run_checkpoint([])
+        cluster.shift_key_groups(np.where(cluster.borrowers == owners, NO_BORROWER, cluster.borrowers))
+        cluster.run_checkpoint([])
     for round_index in range(random.integers(1, 3)):
         if skips_prefetch:
             cluster.skip_prefetch(owners)
         else:
             since_epoch = cluster.prefetch(owners, since_epoch)
         # Epochs that started before the rescale still write bases.
-        run_checkpoints(cluster, workload, random.integers(4), allow_new_bases=round_index == 0)
+        run_checkpoints(cluster, workload, random.integers(4), allow_new_bases=round_index == 0, target_owners=owners)
         if random.random() < 0.1:
             return fail_attempt(cluster)
         if random.random() < 0.1:
@@ -55,7 +70,11 @@ def rescale_cluster(cluster, workload, skips_prefetch):
     for _ in range(random.choice([0, 0, 1, 2])):
         cluster.run_epoch(random.choice(300, 20, replace=False), rewrite_fraction=0.5, delete_fraction=0.2)
         since_epoch = cluster.prefetch_from_owners(owners, since_epoch)
-        run_checkpoints(cluster, workload, random.integers(1, 3), allow_new_bases=random.random() < 0.3)
+        run_checkpoints(cluster, workload, random.integers(1, 3), random.random() < 0.3, target_owners=owners)
+    if cluster.shift_probability:
+        cluster.run_epoch([])
+        cluster.checkpoint(allow_new_bases=False)
+        cluster.shift_key_groups(np.where(cluster.owners == owners, cluster.borrowers, NO_BORROWER))
     cluster.switch_owners(owners, since_epoch)
     run_checkpoints(cluster, workload, 1, allow_new_bases=False, may_commit=False)
     if random.random() < 0.25:
@@ -79,18 +98,37 @@ def test_random_history_matches_a_dictionary(cluster, may_skip_prefetch, has_sma
     run_history(cluster, (random.choice([6, 30, 200]), options), may_skip_prefetch)
 
 
-@pytest.mark.parametrize("cluster", range(100, 106), indirect=True)
-def test_random_history_of_patched_values_matches_a_dictionary(cluster, monkeypatch):
+def use_patches(cluster, monkeypatch):
     monkeypatch.setattr(patched_values, "MIN_PATCHED_BYTES", 100)
     monkeypatch.setattr("streamscale.engine.state.access.MIN_PATCHED_BYTES", 100)
     monkeypatch.setattr(patched_values, "_MIN_LEVEL_BYTES", 10)
     monkeypatch.setattr(patches, "_PROBE_BYTES", 8)
-    cluster.uses_patches, cluster.upload_probability = True, 0.4
+    cluster.uses_patches = True
+
+
+@pytest.mark.parametrize("cluster", range(100, 106), indirect=True)
+def test_random_history_of_patched_values_matches_a_dictionary(cluster, monkeypatch):
+    use_patches(cluster, monkeypatch)
+    cluster.upload_probability = 0.4
     options = {"rewrite_fraction": 0.8, "delete_fraction": cluster.random.choice([0, 0.1])}
     run_history(cluster, (cluster.random.choice([30, 100]), options), may_skip_prefetch=cluster.random.random() < 0.5)
     assert sum(store._table.live_row_count for store in cluster.stores) > len(cluster.expected)
     cluster.run_checkpoint(range(300), delete_fraction=1)
     assert cluster.get_live_bytes() == 0
+
+
+@pytest.mark.parametrize("cluster", range(200, 210), indirect=True)
+def test_random_history_with_loans_matches_a_dictionary(cluster, monkeypatch):
+    random = cluster.random
+    monkeypatch.setattr(loans, "RETAINED_COMMIT_COUNT", random.choice([0, 3, 100]))
+    if random.random() < 0.3:
+        use_patches(cluster, monkeypatch)
+    elif random.random() < 0.3:
+        cluster.limit_disk(60_000)
+    cluster.upload_probability, cluster.shift_probability = 0.4, random.choice([0.1, 0.5])
+    options = {"rewrite_fraction": random.choice([0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
+    run_history(cluster, (random.choice([30, 200]), options), may_skip_prefetch=random.random() < 0.5)
+    assert cluster.remote_value_count > 0
 
 
 def run_history(cluster, workload, may_skip_prefetch):

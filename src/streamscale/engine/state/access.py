@@ -61,7 +61,9 @@ class StateAccess:
         return sum([value_log.max_value_bytes for value_log in self._table.value_logs.values()])
 
     def has_remote_values(self) -> bool:
-        """Return whether a restore has loaded its rows, but not all values of the columns that the operator reads."""
+        """Return whether values of the columns that the operator reads are at a lender, or not yet restored."""
+        if any(each.has_been_read and each.count_borrowed_bytes() for each in self._table.value_logs.values()):
+            return True
         if not self._is_downloading:
             return False
         if not self._table.count_remote_bytes():
@@ -70,13 +72,16 @@ class StateAccess:
 
     def request_values(self, hashes: Hashes, tags: Hashes, epoch: int) -> list[Future[Any]]:
         """Start the reads of a later epoch, whose identities may repeat. wake() follows the completion of each."""
-        records = self._table.get_records(self._add_patch_rows(np.unique(self._table.index.find_rows(hashes, tags)[0])))
-        return [
-            future
-            for name, value_log in self._table.value_logs.items()
-            if value_log.has_been_read
-            for future in value_log.request_values(records[name], epoch)
-        ]
+        rows = self._add_patch_rows(np.unique(self._table.index.find_rows(hashes, tags)[0]))
+        records = self._table.get_records(rows)
+        is_owned = self._owned.take(records["key_group"])
+        rows, records = rows[is_owned], records.compress(is_owned)
+        futures: list[Future[Any]] = []
+        for name, value_log in self._table.value_logs.items():
+            if value_log.has_been_read:
+                futures += value_log.request_borrowed_values(rows, records[name])
+                futures += value_log.request_values(records[name], epoch)
+        return futures
 
     def take_download_wait_s(self) -> float:
         """Return how long reads have waited for the checkpoint store since the previous call."""
@@ -159,10 +164,10 @@ class StateAccess:
         self._steps.finish_restore()
         return self._table.scan_field(get_field_name(column), self._owned)
 
-    def get_key_group_bytes(self) -> NDArray[np.int64]:
-        """Return the live bytes of each key group, or 0 if it is not owned."""
+    def get_key_group_bytes(self, key_groups: NDArray[np.bool_] | None = None) -> NDArray[np.int64]:
+        """Return the live bytes of each of key_groups, by default the owned ones, and 0 for the others."""
         self._steps.finish_restore()
-        return self._table.key_group_bytes * self._owned
+        return self._table.key_group_bytes * (self._owned if key_groups is None else key_groups)
 
     def _add_patch_rows(self, rows: Rows) -> Rows:
         if self.max_value_bytes < MIN_PATCHED_BYTES:

@@ -21,6 +21,7 @@ Result = TypeVar("Result")
 RETRY_TIMEOUT_S = 20.0
 _RETRY_INTERVAL_S = 0.2
 _READ_THREAD_COUNT = 64
+_PEER_THREAD_COUNT = 8
 _MIN_DOWNLOAD_THREAD_COUNT, _MAX_DOWNLOAD_THREAD_COUNT = 4, 16
 SYNC_INTERVAL_BYTES = 8 << 20
 # Copies sleep for this multiple of their disk time, times the fraction of its time that the compute thread waits
@@ -63,6 +64,7 @@ class BackgroundIo:
         self._read_executor = ThreadPoolExecutor(min(_READ_THREAD_COUNT, object_store.read_thread_count), "state-read")
         thread_count = min(_MAX_DOWNLOAD_THREAD_COUNT, max(_MIN_DOWNLOAD_THREAD_COUNT, object_store.read_thread_count))
         self._download_executor = ThreadPoolExecutor(thread_count, "state-download")
+        self._peer_executor = ThreadPoolExecutor(_PEER_THREAD_COUNT, "state-peer")
         # Only one local copy runs at a time, so that reads of records find a short disk queue.
         self._file_executor = ThreadPoolExecutor(1, "state-file")
         self._close_executor = ThreadPoolExecutor(1, "state-close")
@@ -73,6 +75,9 @@ class BackgroundIo:
 
     def submit_download(self, function: Callable[[], Result]) -> Future[Result]:
         return self.watch_completion(self._download_executor.submit(function))
+
+    def submit_peer_read(self, function: Callable[[], Result]) -> Future[Result]:
+        return self._peer_executor.submit(function)
 
     def submit_local_copy(self, function: Callable[[], Result]) -> Future[Result]:
         return self._file_executor.submit(function)
@@ -174,6 +179,7 @@ class BackgroundIo:
         self.cancel_read_limiter()
         # An upload may be retrying. It holds its own references to the files that it reads.
         self._upload_executor.shutdown(wait=False, cancel_futures=True)
+        self._peer_executor.shutdown(wait=False, cancel_futures=True)
         for executor in (self._download_executor, self._read_executor, self._file_executor, self._close_executor):
             executor.shutdown(cancel_futures=True)
 

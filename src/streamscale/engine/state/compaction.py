@@ -117,6 +117,10 @@ class CompactionPlanner:
         self._handovers += [(chunk, key_groups.copy()) for chunk, key_groups in chunks]
         self._skips_checkpoint = True
 
+    def record_return(self, chunk: SegmentRef, key_groups: KeyGroupMask) -> None:
+        """Like record_handover. Returns are frequent, so they share one rewrite, which delays no checkpoint."""
+        self._handovers.append((chunk, key_groups.copy()))
+
     def retain_key_groups(self, key_groups: KeyGroupMask) -> None:
         """Forget all other key groups."""
         for epochs in (self.base_epochs, self.purged_epochs, self._cumulative_epochs):
@@ -232,9 +236,12 @@ class CompactionPlanner:
         handovers = [(chunk, mask) for chunk, pending in self._handovers if (mask := pending & owned).any()]
         if not handovers:
             return None
+        handovers.sort(key=lambda handover: handover[0].info.since_epoch)
         since_epoch, key_groups, size_bytes = handovers[0][0].info.since_epoch, np.zeros_like(owned), 0
         for chunk, pending in handovers:
-            if chunk.info.since_epoch == since_epoch and size_bytes < budget_bytes:
+            # A rewrite covers the chunks that began later too, if that at most doubles the epochs that it spans.
+            is_similar = 2 * chunk.info.since_epoch <= since_epoch + chunk.info.epoch
+            if (chunk.info.since_epoch == since_epoch or is_similar) and size_bytes < budget_bytes:
                 key_groups |= pending
                 # A whole key group's chunk also has the values of its base, which are not rewritten.
                 row_bytes = self.row_bytes + self._delta_value_bytes

@@ -38,8 +38,8 @@ class ValueCopy:
             return False
         try:
             self.source.announce_reads(self.references)
-            self.target.write_values(int(self.new_locations[0]), [self._read_values()])
-        except Exception as error:
+            self.target.write_values(int(self.new_locations[0]), [self.source.read_concatenated(self.references)])
+        except BaseException as error:
             self.completion.set_exception(error)
         else:
             self.completion.set_result(None)
@@ -59,12 +59,3 @@ class ValueCopy:
         if self._claim.acquire(blocking=False):
             self.completion.cancel()
             self.completion.set_running_or_notify_cancel()
-
-    def _read_values(self) -> memoryview:
-        """Return the verified values, concatenated. Adjacent ones are not copied separately."""
-        offsets, lengths = self.references["location"] & OFFSET_MASK, self.references["length"].astype(np.int64)
-        (run_starts,) = np.append(True, offsets[1:] != (offsets + lengths)[:-1]).nonzero()
-        source, ends = self.source.source, lengths.cumsum().tolist()
-        content = memoryview(b"".join(source.read_coalesced(offsets[run_starts], np.add.reduceat(lengths, run_starts))))
-        source.verify_checksums(map(content.__getitem__, map(slice, [0, *ends], ends)), self.references["checksum"])
-        return content

@@ -15,7 +15,9 @@ from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.checkpoints import CheckpointWriter, Upload, WrittenSegment, create_local_reference
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.exports import copy_rows, plan_handover_exports
-from streamscale.engine.state.layout import RowLayout
+from streamscale.engine.state.layout import RowLayout, Rows
+from streamscale.engine.state.lent_values import Lender
+from streamscale.engine.state.loans import Loan, LoanBook
 from streamscale.engine.state.loading import LoadTask, SegmentLoader, Task
 from streamscale.engine.state.segments import decode_info, encode_segment, read_rows
 from streamscale.engine.state.sources import create_memory_source
@@ -24,6 +26,8 @@ from streamscale.graph.assignment import KeyGroupMask
 from streamscale.storage.base import RangeReader
 
 _NEVER = np.iinfo(np.int64).max
+# With less free disk space per used byte, a borrower keeps no copy of a returned key group.
+_MIN_RETAINING_FREE_RATIO = 0.25
 
 
 class StateStore(StateAccess):
@@ -52,6 +56,10 @@ class StateStore(StateAccess):
         super().__init__(schema, table, background, quota, on_task_error=self.cancel_prefetch)
         self._loader = SegmentLoader(table, background)
         self._writer = CheckpointWriter(operator, table, background)
+        self._loans = LoanBook(operator, table, self._undo_log, self._loader)
+        self._drop_tasks: list[Task] = []  # of the queued tasks
+        # By key group: if it was lent at its last export_changes, the epoch after which that export lacks changes.
+        self._export_gap_epochs = np.full(key_group_count, _NEVER)
         self._wake = wake
         self._committed_epoch = 0
         # The table and the undo log follow a key group from its acquired epoch to its released epoch.
@@ -64,17 +72,24 @@ class StateStore(StateAccess):
         since_epoch = self._undo_log.checkpoint_epoch
         changes = self._undo_log.close_interval(self._epoch)
         if allow_new_bases and self._writer.planner.advance_purged_epochs(self._committed_epoch):
-            self._table.purge_tombstones(self._writer.planner.purged_epochs)
-        return self._writer.write_checkpoint(since_epoch, self._epoch, changes, self._owned, allow_new_bases, upload)
+            # A lender needs all tombstones of the loan.
+            self._table.purge_tombstones(self._writer.planner.purged_epochs * ~self._loans.get_foreign_key_groups())
+        compactable = self._owned & self._loans.is_compactable
+        return self._writer.write_checkpoint(since_epoch, self._epoch, changes, compactable, allow_new_bases, upload)
 
     def commit(self, epoch: int) -> None:
         self._committed_epoch = max(self._committed_epoch, epoch)
         self._writer.uncommitted_segments = [each for each in self._writer.uncommitted_segments if each[0] > epoch]
         self._undo_log.discard_committed(epoch)
+        may_retain = self._quota.free_ratio >= _MIN_RETAINING_FREE_RATIO
+        if (expired := self._loans.commit(epoch, may_retain)) is not None:
+            self._steps.run_task(self._drop_key_groups(expired))
         self._steps.delete_unused_files()
 
     def restore(self, epoch: int, owned: KeyGroupMask, segments: list[SegmentRef], lazy: bool) -> None:
         """Return to the committed checkpoint at epoch, loading only the key groups without a valid local copy.
+
+        It ends all loans. A lent key group loads only the segments of its borrower.
 
         If lazy, return at once. The first access waits for the rows, and values are read on demand until poll() has
         downloaded them.
@@ -84,18 +99,25 @@ class StateStore(StateAccess):
         self._is_downloading = False
         self._discard_fetched_values(math.inf)
         self._roll_back_table(epoch)
+        self._drop_tasks, self._export_gap_epochs[:] = [], _NEVER
+        lent_epochs, is_uncertain = self._loans.roll_back(epoch, self._committed_epoch)
         live_segments = SegmentCatalog(segments).select_live_masks(self._operator, owned)
-        kept = owned & self._find_valid_key_groups(epoch, live_segments)
+        kept = owned & self._find_valid_key_groups(epoch, live_segments) & ~is_uncertain
+        for segment, live in live_segments:
+            if segment.info.since_epoch == 0:  # The borrower's base lacks the tombstones that the copy needs.
+                kept &= ~(live & (lent_epochs > 0) & (lent_epochs < segment.info.epoch))
+        copy_epochs = kept * np.where(lent_epochs > 0, lent_epochs, _NEVER)
         self._epoch = self._committed_epoch = epoch
         self.prefetched_epoch, self.prefetched_bytes = None, 0
         self._owned[:], self._acquired_epochs[:] = False, _NEVER
-        self._acquire_key_groups(kept, epoch)
+        self._acquire_key_groups(copy_epochs == _NEVER, epoch)
         self._writer = CheckpointWriter(self._operator, self._table, self._background)
         self._writer.planner.record_loaded(live_segments)
 
         self._steps.run_task(self._loader.drop_key_groups(~kept))
         self._steps.delete_unused_files()
-        missing = [(segment, mask) for segment, live in live_segments if (mask := live & ~kept).any()]
+        missing = [(segment, live & (copy_epochs < segment.info.epoch)) for segment, live in live_segments]
+        missing = [(segment, key_groups) for segment, key_groups in missing if key_groups.any()]
         self._owned |= owned
         self._steps.restore_task = self._load_restored_rows(owned.copy(), epoch, missing)
         self._steps.run_step()  # starts the reads
@@ -134,10 +156,11 @@ class StateStore(StateAccess):
 
     def cancel_prefetch(self) -> None:
         self._steps.tasks.clear()
+        self._drop_tasks.clear()
         self._background.cancel_read_limiter()
         self.prefetched_epoch, self.prefetched_bytes = None, 0
-        self._steps.tasks.append(self._drop_key_groups(~self._owned & (self._acquired_epochs == _NEVER)))
-        self._wake()
+        self._export_gap_epochs[:] = _NEVER
+        self._queue_drop(~self._owned & (self._acquired_epochs == _NEVER) & ~self._loans.get_foreign_key_groups())
 
     def export_handover(self, moved: KeyGroupMask, since_epoch: int) -> list[bytes]:
         """Release moved directly after a checkpoint, and return its changes after since_epoch.
@@ -154,7 +177,12 @@ class StateStore(StateAccess):
         """Return the changes to moved after the checkpoint at since_epoch, those of uncommitted epochs included."""
         self._steps.finish_restore()
         epoch, purged_epochs = self._undo_log.checkpoint_epoch, self._writer.planner.purged_epochs
-        exports = plan_handover_exports(self._table, moved, since_epoch, epoch, purged_epochs)
+        has_gap, lent_epochs = moved & (self._export_gap_epochs < since_epoch), self._loans.lent_epochs[moved]
+        exports = plan_handover_exports(self._table, moved & ~has_gap, since_epoch, epoch, purged_epochs)
+        if has_gap.any():
+            gap_epoch = int(self._export_gap_epochs[has_gap].min())
+            exports += plan_handover_exports(self._table, has_gap, gap_epoch, epoch, purged_epochs)
+        self._export_gap_epochs[moved] = np.where(lent_epochs > 0, lent_epochs, _NEVER)
         drafts = (draft for export in exports for draft in copy_rows(self._table, export))
         readers = self._table.create_value_readers()
         return [encode_segment(self._operator, self._layout, draft, readers)[1] for draft in drafts]
@@ -172,14 +200,50 @@ class StateStore(StateAccess):
 
     def drop_unowned(self) -> None:
         """Free the key groups that were handed over. The work continues in poll()."""
-        self._steps.tasks.append(self._drop_key_groups(~self._owned & (self._acquired_epochs != _NEVER)))
-        self._wake()
+        self._queue_drop(~self._owned & (self._acquired_epochs != _NEVER) & (self._loans.lent_epochs == 0))
+
+    def lend_key_groups(self, key_groups: KeyGroupMask) -> Loan:
+        """This and the next three methods must directly follow a checkpoint."""
+        self._release_for_loan(key_groups)
+        return self._loans.lend_key_groups(key_groups, self._writer.planner.base_epochs)
+
+    def borrow_key_groups(self, loan: Loan, lender: Lender) -> None:
+        """No prefetch may include the key groups of loan."""
+        self._steps.finish_restore()
+        while self._drop_tasks:
+            self._steps.run_task(self._drop_tasks.pop(0))
+        key_groups = self._loans.borrow_key_groups(loan, lender)
+        self._writer.planner.base_epochs[key_groups] = np.frombuffer(loan.base_epochs, "<i8")
+        self._owned |= key_groups
+
+    def return_key_groups(self, key_groups: KeyGroupMask) -> list[bytes]:
+        self._release_for_loan(key_groups)
+        return self._loans.return_key_groups(key_groups)
+
+    def accept_return(self, chunks: list[bytes]) -> None:
+        for chunk, key_groups in self._loans.accept_return(chunks):
+            self._writer.planner.record_return(chunk, key_groups)
+            self._owned |= key_groups
+
+    def read_lent_values(self, field_name: str, rows: Rows) -> list[bytes]:
+        """Any thread may call it."""
+        return self._loans.read_lent_values(field_name, rows)
 
     def close(self) -> None:
         self._background.close()
         for value_log in self._table.value_logs.values():
             value_log.close()
         shutil.rmtree(self._directory, ignore_errors=True)
+
+    def _release_for_loan(self, key_groups: KeyGroupMask) -> None:
+        self._steps.finish_restore()
+        self._writer.release_key_groups(key_groups)
+        self._owned &= ~key_groups
+
+    def _queue_drop(self, key_groups: KeyGroupMask) -> None:
+        self._drop_tasks.append(self._drop_key_groups(key_groups))
+        self._steps.tasks.append(self._drop_tasks[-1])
+        self._wake()
 
     def _load_restored_rows(
         self, owned: KeyGroupMask, epoch: int, segments: list[tuple[SegmentRef, KeyGroupMask]]
@@ -224,6 +288,7 @@ class StateStore(StateAccess):
 
     def _drop_key_groups(self, key_groups: KeyGroupMask) -> Task:
         self._acquired_epochs[key_groups] = _NEVER
+        self._loans.forget_copies(key_groups)
         self._writer.planner.retain_key_groups(~key_groups)
         return self._loader.drop_key_groups(key_groups)
 

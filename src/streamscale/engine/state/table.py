@@ -88,10 +88,11 @@ class RowTable:
         self.index.insert_rows(rows, hashes, tags)
         return rows
 
-    def insert_records(self, records: Records) -> None:
+    def insert_records(self, records: Records) -> Rows:
         """Add rows whose identities the table lacks."""
         rows = self.allocate_rows(records["hash"].copy(), records["tag"])
         self.replace_records(rows, records, np.zeros(len(records), records.dtype))
+        return rows
 
     def free_rows(self, rows: Rows) -> None:
         if len(rows):

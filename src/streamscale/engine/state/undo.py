@@ -17,7 +17,7 @@ class ChangedRows(NamedTuple):
 
 class _Change(NamedTuple):
     rows: Rows
-    key_groups: NDArray[np.uint16]
+    key_groups: NDArray[np.uint16] | None  # None if another worker has checkpointed the change
     previous_records: Records | None  # None if the rows were created
 
 
@@ -44,6 +44,11 @@ class UndoLog:
     def record_created(self, rows: Rows, key_groups: NDArray[np.int64]) -> None:
         self._changes.append(_Change(rows, key_groups.astype(np.uint16), None))
 
+    def record_transfer(self, rows: Rows, previous_records: Records | None) -> None:
+        """Record that a loan or its return replaces or creates rows, which the next checkpoint must not write."""
+        if len(rows):
+            self._changes.append(_Change(rows, None, previous_records))
+
     def stamp_rows(self, rows: Rows, epoch: int) -> None:
         """Prepare distinct rows for a change in epoch."""
         is_unsaved = self._table.read_field("epoch", rows) <= self.checkpoint_epoch
@@ -59,11 +64,12 @@ class UndoLog:
     def close_interval(self, epoch: int) -> ChangedRows:
         """End the interval at the checkpoint of epoch, and return its changed rows."""
         since_epoch, self.checkpoint_epoch = self.checkpoint_epoch, epoch
-        if not self._changes:
-            return ChangedRows(np.zeros(0, np.int64), np.zeros(0, np.uint16))
         changes, self._changes = self._changes, []
-        self._intervals.append(_Interval(since_epoch, epoch, changes))
-        rows, key_groups, _ = zip(*changes, strict=True)
+        if changes:
+            self._intervals.append(_Interval(since_epoch, epoch, changes))
+        if not (own_changes := [(each.rows, each.key_groups) for each in changes if each.key_groups is not None]):
+            return ChangedRows(np.zeros(0, np.int64), np.zeros(0, np.uint16))
+        rows, key_groups = zip(*own_changes, strict=True)
         return ChangedRows(np.concatenate(rows), np.concatenate(key_groups))
 
     def discard_committed(self, epoch: int) -> None:

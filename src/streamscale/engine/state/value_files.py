@@ -60,6 +60,15 @@ class ValueFile:
         self.source.verify_checksums(values, references["checksum"])
         return values
 
+    def read_concatenated(self, references: Records) -> memoryview:
+        """Return the verified values, concatenated. Adjacent ones are not copied separately."""
+        offsets, lengths = references["location"] & OFFSET_MASK, references["length"].astype(np.int64)
+        (run_starts,) = np.append(True, offsets[1:] != (offsets + lengths)[:-1]).nonzero()
+        source, ends = self.source, lengths.cumsum().tolist()
+        content = memoryview(b"".join(source.read_coalesced(offsets[run_starts], np.add.reduceat(lengths, run_starts))))
+        source.verify_checksums(map(content.__getitem__, map(slice, [0, *ends], ends)), references["checksum"])
+        return content
+
     def announce_reads(self, references: Records) -> None:
         """Start the disk reads for read_verified, so that those of all files run in parallel."""
 

@@ -21,7 +21,8 @@ from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.copies import ValueCopy
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.fetches import ValueFetcher
-from streamscale.engine.state.layout import MAX_INLINE_BYTES, OFFSET_BITS, Records, Rows
+from streamscale.engine.state.layout import MAX_INLINE_BYTES, OFFSET_BITS, OFFSET_MASK, Records, Rows
+from streamscale.engine.state.lent_values import BorrowedFile, Lender, LentValues
 from streamscale.engine.state.segments import ValueReader
 from streamscale.engine.state.sources import ByteSource
 from streamscale.engine.state.value_files import (
@@ -65,7 +66,9 @@ class ValueLog:
         self._background = background
         self._files: dict[int, ValueFile] = {}
         self.fetcher = ValueFetcher(self._files, background)
-        self._blocks: dict[int, ValueFile] = {}  # the files that are not local
+        self._blocks: dict[int, ValueFile] = {}  # the parts of stored segments
+        self._borrowed_files: dict[str, BorrowedFile] = {}  # by the lender's address
+        self.lent = LentValues(self._files, background)
         # By file ID.
         self._live_bytes = np.zeros(1, np.int64)
         self._is_allocated = np.zeros(1, bool)
@@ -81,8 +84,39 @@ class ValueLog:
         return any(copy.source.is_local for copy in self._copies.values())
 
     def count_remote_bytes(self) -> int:
-        """Return the bytes of the live values that are not yet in a local file."""
-        return int(self._live_bytes[self._is_remote].sum()) if self._blocks else 0
+        """Return the bytes of the live values that are still in the checkpoint store."""
+        return int(self._live_bytes[self._is_remote].sum()) - self.count_borrowed_bytes() if self._blocks else 0
+
+    def count_borrowed_bytes(self) -> int:
+        return sum([self._live_bytes.item(file.file_id) for file in self._borrowed_files.values()])
+
+    def locate_borrowed_values(self, lender: Lender, references: Records, previous: Records) -> None:
+        """Convert the references of a Loan, which the caller must retain at once. previous is from an earlier loan."""
+        if not (is_lent := references["location"] > OFFSET_MASK).any():
+            return
+        if (file := self._borrowed_files.get(lender.address)) is None:
+            file = BorrowedFile(self._allocate_file_id(is_remote=True), lender, self._field_name)
+            self._files[file.file_id] = self._borrowed_files[lender.address] = file
+        file.rows.clear()  # Only a download of the whole file would need them.
+        previous_ids = previous["location"] >> OFFSET_BITS
+        is_local = (previous_ids > 0) & ~self._is_remote.take(previous_ids)
+        is_local &= (previous["checksum"] == references["checksum"]) & (previous["epoch"] == references["epoch"])
+        locations = references["location"] & OFFSET_MASK | file.file_id << OFFSET_BITS
+        np.copyto(references["location"], np.where(is_local, previous["location"], locations), where=is_lent)
+
+    def request_borrowed_values(self, rows: Rows, references: Records) -> list[Future[None]]:
+        """Start to copy the values of distinct rows that are still at a lender. Return the copies that cover them."""
+        completions, file_ids = [], references["location"] >> OFFSET_BITS
+        for file in self._borrowed_files.values():
+            (indexes,) = (file_ids == file.file_id).nonzero()
+            for copy in self._copies.values() if len(indexes) else ():
+                if copy.source is file and (is_covered := np.isin(rows[indexes], copy.rows, kind="sort")).any():
+                    indexes = indexes[~is_covered]
+                    completions.append(copy.completion)
+            for copy in self._create_copies(file, rows[indexes], references.take(indexes)):
+                self._background.submit_peer_read(copy.run_copy)
+                completions.append(copy.completion)
+        return completions
 
     def append_values(self, values: Sequence[bytes]) -> Iterator[tuple[slice, Records]]:
         """Write values in parts, and yield each part with its references, which the caller must retain at once."""
@@ -115,7 +149,9 @@ class ValueLog:
 
     def request_values(self, references: Records, epoch: int) -> list[Future[Any]]:
         """Start reading the remote ones of distinct references. read_rows will not wait once the result is done."""
-        references = references.compress(self._is_remote.take(references["location"] >> OFFSET_BITS))
+        if not self._blocks:
+            return []
+        references = references.compress(np.isin(references["location"] >> OFFSET_BITS, list(self._blocks)))
         downloading_ids = {copy.source.file_id for copy in self._copies.values() if copy.has_started}
         fetches, blocks = self.fetcher.request_values(references, epoch, downloading_ids)
         for block in blocks:
@@ -131,6 +167,8 @@ class ValueLog:
     def read_rows(self, rows: Rows, epoch: int) -> list[bytes]:
         self.has_been_read = True
         references = self._records.read_field(self._field_name, rows)
+        if self._borrowed_files:
+            references = self._copy_borrowed_values(rows, references)
         if not self._blocks or not self._is_remote.take(references["location"] >> OFFSET_BITS).any():
             return read_values(self._files, self._background, references)
         with self._background.measure_download_wait():
@@ -154,7 +192,9 @@ class ValueLog:
         """Record that rows release the previous references and retain the current ones."""
         # Inline values of different lengths can have equal locations, so their bytes are not counted.
         (changed,) = (previous["location"] >> OFFSET_BITS | current["location"] >> OFFSET_BITS).nonzero()
-        changed = changed.compress(previous["location"][changed] != current["location"][changed])
+        # Another loan of a row can have another value at the same location.
+        is_moved = previous["location"][changed] != current["location"][changed]
+        changed = changed.compress(is_moved | (previous["length"][changed] != current["length"][changed]))
         if not len(changed):
             return
         for sign, references in ((-1, previous), (1, current)):
@@ -188,6 +228,18 @@ class ValueLog:
         self._files.clear()
         self._active_files, self._copies = {}, {}
 
+    def _copy_borrowed_values(self, rows: Rows, references: Records) -> Records:
+        """Return the local references. A copy that began earlier can be of a past loan, so its failure means nothing."""
+        earlier = {copy.completion for copy in self._copies.values()}
+        while completions := self.request_borrowed_values(rows, references):
+            completed = wait(completions).done
+            for key in [key for key, copy in self._copies.items() if copy.completion in completed]:
+                self._finish_copy(key)
+            for completion in completed - earlier:
+                completion.result()
+            references = self._records.read_field(self._field_name, rows)
+        return references
+
     def _remove_unused_files(self, undo_epochs: Sequence[int]) -> list[ValueFile]:
         deleted_files = []
         for file_id in (self._is_allocated > self._live_bytes).nonzero()[0].tolist():
@@ -209,8 +261,8 @@ class ValueLog:
             if file.is_local:
                 (self._directory / str(file_id)).unlink(missing_ok=True)
                 deleted_files.append(file)
-            else:
-                del self._blocks[file_id]
+            elif self._blocks.pop(file_id, None) is None:
+                self._borrowed_files = {key: each for key, each in self._borrowed_files.items() if each is not file}
         return deleted_files
 
     def _allocate_file_id(self, is_remote: bool) -> int:
@@ -270,8 +322,14 @@ class ValueLog:
         locations, indexes = np.unique(references["location"], return_index=True)
         indexes = indexes[locations >> OFFSET_BITS == file.file_id]
         rows, references = rows[indexes], references.take(indexes)
-        lengths, background = references["length"].astype(np.int64), self._background
-        submit = background.submit_local_copy if file.is_local else background.submit_download
+        submit = self._background.submit_local_copy if file.is_local else self._background.submit_download
+        for copy in self._create_copies(file, rows, references):
+            if not is_needed:
+                submit(partial(copy.run_paced_copy, self._background))
+        file.rows = []
+
+    def _create_copies(self, file: ValueFile, rows: Rows, references: Records) -> Iterator[ValueCopy]:
+        lengths = references["length"].astype(np.int64)
         # The minimum size bounds the number of values in a copy, and so the time for which it holds the GIL.
         for part in split_by_size(np.maximum(lengths, 256 * file.is_local), COPY_BYTES):
             target, new_locations = self._reserve_space("copied", lengths[part])
@@ -280,10 +338,8 @@ class ValueLog:
             file.copy_count += 1
             target.copy_count += 1
             copy.completion.add_done_callback(partial(self._record_completion, key))
-            background.watch_completion(copy.completion)
-            if not is_needed:
-                submit(partial(copy.run_paced_copy, background))
-        file.rows = []
+            self._background.watch_completion(copy.completion)
+            yield copy
 
     def _record_completion(self, key: int, _completion: object) -> None:
         self._completed_keys.append(key)
@@ -296,12 +352,14 @@ class ValueLog:
         self._has_changed = True
         references = self._records.read_field(self._field_name, copy.rows)
         is_current = references["location"] == copy.references["location"]
+        is_current &= references["checksum"] == copy.references["checksum"]  # A later loan reuses its locations.
         rows, references = copy.rows[is_current], references.compress(is_current)
         if not copy.completion.cancelled() and copy.completion.exception() is None:
             references["location"] = copy.new_locations[is_current]
             self._records.write_field(self._field_name, rows, references)
             self.update_references(rows, copy.references.compress(is_current), references)
-        elif len(rows):
+            self.lent.move_values(rows, references)
+        elif len(rows) and not isinstance(copy.source, BorrowedFile):
             copy.source.rows.append(rows.astype(np.uint32))
             if not copy.completion.cancelled():
                 copy.completion.result()
