@@ -16,6 +16,7 @@ from streamscale.engine.exchange.messages import PeerMessage, Relayed
 from streamscale.engine.exchange.relay import Relay
 from streamscale.engine.exchange.shared_reads import SharedSegmentReader
 from streamscale.engine.state.disk_quota import DiskQuota
+from streamscale.engine.state.lent_values import LenderError
 from streamscale.engine.worker.cycle_collection import resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.memory import MemoryBudget
@@ -224,6 +225,7 @@ class WorkerHarness:
                 open_links=lambda addresses, duration_s: self.links_opened,
                 close_idle_links=lambda committed: None,
                 wake=lambda: None,
+                read_borrowed_values=self._read_borrowed_values,
             )
             budget = SlotBudget(str(self.directory / "budget"), slot_count=64)
             self.workers[slot] = WorkerRuntime(environment, budget), environment
@@ -240,6 +242,13 @@ class WorkerHarness:
             partition_states={source: dict(states) for source, states in self.partition_states.items()},
         )
         self.links["coordinator", str(slot.index)].append(deploy)
+
+    def _read_borrowed_values(self, attempt, address, operator_index, field_name, rows):
+        try:
+            _, environment = self.workers[Slot("node", int(address))]
+            return b"".join(environment.read_lent_values(operator_index, field_name, rows))
+        except LookupError as error:
+            raise LenderError(address, repr(error)) from error
 
     def _broadcast(self, command, slots=None):
         for slot in slots or self.workers:

@@ -10,6 +10,7 @@ from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import OutputInfo, OutputRef, SegmentInfo, SegmentRef
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import AssignmentChange
+from streamscale.graph.shifts import Shift
 from streamscale.graph.watermark import NO_WATERMARK_MS as NO_WATERMARK_MS
 from streamscale.graph.watermark import Watermark
 
@@ -137,6 +138,9 @@ class StartEpoch(Message):
     merge_limits_ms: dict[str, int] = {}  # by source: it reads only records with a lower merge time
     released_until_ms: dict[str, int] = {}  # by operator: records up to this watermark cause no TimerBacklog
     coordinator_time_ms: int = 0  # see Source.set_coordinator_time_ms
+    # Directly after a checkpoint epoch. At the switch it precedes the handovers, so its workers are the old ones.
+    shift: Shift = {}
+    continued_loans: Shift = {}  # at the switch: all loans of the new generation
 
 
 class Commit(Message):
@@ -189,11 +193,11 @@ WorkerCommand = Deploy | StartEpoch | Commit | Prefetch | CancelPrefetch | SetVa
 
 
 class KeyGroupLoad(msgspec.Struct, array_like=True):
-    """Little-endian arrays of equal length, for the key groups that a worker owns in one forward group."""
+    """Little-endian arrays of equal length, for the key groups that a worker has held in one forward group."""
 
     key_groups: bytes  # uint16
     record_counts: bytes  # float32, since the previous report; for a source, those that arrived in its partitions
-    state_bytes: bytes  # int64
+    state_bytes: bytes  # int64; 0 for one that it no longer holds
 
 
 class OriginReport(msgspec.Struct, array_like=True, gc=False):
@@ -270,6 +274,7 @@ class EpochDone(Message):
     handover_wait_s: float = 0.0
     # By forward group, if StartEpoch.reports_loads. Another checkpoint has only changed sizes, without record_counts.
     loads: dict[str, KeyGroupLoad] = {}
+    work_samples: bytes = b""  # those since the previous report, of any epoch; see work_samples.py
 
 
 class SourceBacklog(Message):

@@ -26,6 +26,7 @@ class EpochReportCollector:
         self._merger = ReportMerger[int]()
         self._unread_counts: dict[int, int] = {}  # by slot index, for the workers that SourceBacklog counts
         self._sent_backlog = (0, 0)
+        self._work_samples = b""  # They go with the next report, which may be of a much earlier epoch.
 
     def expect_reports(self, command: StartEpoch, slot_indexes: list[int]) -> None:
         """slot_indexes must include workers that have exited: the epoch is incomplete without their reports."""
@@ -43,10 +44,13 @@ class EpochReportCollector:
             return []
         epoch.unreported_slot_indexes.remove(slot_index)
         epoch.reports[slot_index] = report
+        self._work_samples += report.work_samples
         events = self._update_backlog(slot_index, report)
         if not epoch.unreported_slot_indexes:
             del self._open[report.attempt, report.epoch]
-            events.append(OutgoingEvent(epoch.merger.merge_reports(epoch.reports), is_urgent=True))
+            merged = epoch.merger.merge_reports(epoch.reports)
+            merged.work_samples, self._work_samples = self._work_samples, b""
+            events.append(OutgoingEvent(merged, is_urgent=True))
         return events
 
     def _update_backlog(self, slot_index: int, report: EpochDone) -> list[OutgoingEvent]:

@@ -18,11 +18,16 @@ from streamscale.cluster.coordinator.epochs.publication import (
 )
 from streamscale.cluster.coordinator.measurements import LOAD_REPORT_INTERVAL_S
 from streamscale.cluster.coordinator.recovery.deploys import Deployer, PreviousAttempt, build_deploy
+from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.shifts import Shift
 from streamscale.protocol.worker import CancelPrefetch, Commit, EpochDone, PartPublished, SourceBacklog, StartEpoch
 
 STALL_REPORT_DELAY_S = 10.0
+# An urgent shift gets an early checkpoint, at most this often and unless so many wait for a slow store.
+_MIN_SHIFT_INTERVAL_S = 0.45
+_MAX_SHIFT_CHECKPOINT_COUNT = 8
 
 
 class Attempt:
@@ -32,7 +37,8 @@ class Attempt:
         committed = context.committed
         self.assignment = context.deployment.assignment  # of the latest epoch
         self.epochs = EpochTracker(context.record.graph, committed, now_s)
-        self.started_at_s = now_s
+        self.shifts = ShiftPlanner(context, self.assignment, now_s)
+        self.started_at_s = self._last_checkpoint_s = now_s
         self.restored_epoch = committed.epoch
         self._initial_epoch = committed.epoch + 1 if committed.needs_initial_state else 1  # it loads the initial state
         # The latest checkpoint that is committed, or that needed no commit because nothing changed.
@@ -47,7 +53,7 @@ class Attempt:
         self._logged_published_epoch = 0
         self._logged_state_bytes = committed.state_bytes
         self._logged_key_group_bytes = dict(committed.key_group_bytes)
-        self._committed_epoch = committed.epoch
+        self._committed_epoch = self._logged_epoch = committed.epoch
         self._unconfirmed: deque[tuple[int | None, CheckpointDraft]] = deque()
         self._uncommitted_checkpoint_count = 0
         self._loads_due_s = now_s
@@ -96,6 +102,9 @@ class Attempt:
 
     def is_ready_for_rescale(self) -> bool:
         return self.has_checkpoint and isinstance(self.phase, phases.Steady)
+
+    def allows_prefetch(self) -> bool:
+        return self._committed_epoch >= self.shifts.get_prefetch_epoch()
 
     def is_stalled(self) -> bool:
         """Return whether a worker is retrying a request to a store or a sink."""
@@ -148,6 +157,8 @@ class Attempt:
             self._update_backlog()
 
     def handle_epoch_done(self, node_id: str, report: EpochDone, now_s: float) -> None:
+        if report.work_samples:
+            self.shifts.add_samples(report.work_samples)
         context, epoch = self._context, self.epochs.add_report(node_id, report, now_s)
         if epoch is None or (total := epoch.total) is None:
             return
@@ -160,6 +171,7 @@ class Attempt:
             key_group_count = context.record.graph.key_group_count
             if epoch.start.reports_loads:
                 context.measurements.add_loads(total.loads, key_group_count, self._disk_bytes)
+                self.shifts.expire_fractions()
                 self.load_report_epoch = max(self.load_report_epoch, total.epoch)
             elif total.epoch > self.load_report_epoch:  # An upload can delay a checkpoint past a later load report.
                 context.measurements.add_size_changes(total.loads, key_group_count, self._disk_bytes)
@@ -263,8 +275,22 @@ class Attempt:
     def _needs_checkpoint(self) -> bool:
         is_first_epoch = self.epochs.started_epoch == self.restored_epoch
         is_ending = isinstance(self.phase, phases.Draining | phases.SwitchScheduled)
-        starts_source = self.phase.allows_partitions and self.epochs.has_first_partitions()
+        starts_source = self._allows_partitions() and self.epochs.has_first_partitions()
         return is_first_epoch or starts_source or is_ending or self._publications.needs_empty_checkpoint
+
+    def _allows_partitions(self) -> bool:
+        """A worker adds a partition at once, so it must have received the partition's series."""
+        return self.phase.allows_partitions and self.epochs.processed_epoch >= self.shifts.last_source_epoch
+
+    def _needs_checkpoint_for_shift(self, now_s: float) -> bool:
+        is_early = now_s < self._last_checkpoint_s + _MIN_SHIFT_INTERVAL_S
+        if (
+            is_early
+            or not self.phase.allows_shifts
+            or self._uncommitted_checkpoint_count >= _MAX_SHIFT_CHECKPOINT_COUNT
+        ):
+            return False
+        return self.last_checkpoint_epoch < self.shifts.get_prefetch_epoch() or self.shifts.needs_checkpoint(now_s)
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
@@ -279,9 +305,16 @@ class Attempt:
         if self._publications.needs_empty_checkpoint:
             record_limits, self._publications.needs_empty_checkpoint = dict.fromkeys(record_limits, 0), False
         previous_slots, handover_since_epoch = self.slots, 0
-        if isinstance(switch := self.phase, phases.SwitchScheduled) and self.last_checkpoint_epoch == epoch - 1:
+        shift: Shift = {}
+        continued_loans: Shift = {}
+        follows_checkpoint = self.last_checkpoint_epoch == epoch - 1
+        if follows_checkpoint and self.phase.allows_shifts and self.has_checkpoint:
+            shift = self.shifts.plan_shift(epoch, not self.epochs.has_discovered_partitions(), now_s)
+        elif isinstance(switch := self.phase, phases.SwitchScheduled) and follows_checkpoint:
+            shift, continued_loans = self.shifts.switch_assignment(epoch, switch.assignment, now_s)
             handover_since_epoch, self.phase = switch.handover_since_epoch, phases.Switched()
             self._adopt_assignment(switch.assignment)
+        is_checkpoint = is_checkpoint or self._needs_checkpoint_for_shift(now_s)
         start = StartEpoch(
             attempt=context.attempt,
             epoch=epoch,
@@ -291,7 +324,7 @@ class Attempt:
             watermarks=watermarks,
             idle_rules=self.epochs.watermarks.get_idle_rules(),
             record_limits=record_limits,
-            new_partitions=self.epochs.admit_partitions() if self.phase.allows_partitions else {},
+            new_partitions=self.epochs.admit_partitions() if self._allows_partitions() else {},
             allow_new_bases=self.phase.allows_bases,
             handover_since_epoch=handover_since_epoch,
             reports_loads=now_s >= self._loads_due_s,
@@ -299,11 +332,13 @@ class Attempt:
             max_work_s=context.pacer.max_work_s,
             # now_s is from SteadyClock, which stays ahead of the system clock after a corrected forward step.
             coordinator_time_ms=round(min(now_s, context.get_system_time_s()) * 1000),
+            shift=shift,
+            continued_loans=continued_loans,
         )
         if start.reports_loads:
             self._loads_due_s = now_s + LOAD_REPORT_INTERVAL_S
         if is_checkpoint:
-            self.last_checkpoint_epoch = epoch
+            self.last_checkpoint_epoch, self._last_checkpoint_s = epoch, now_s
             self._uncommitted_checkpoint_count += 1
         self.epochs.open_epoch(start, self._recipients, now_s)
         if previous_slots is self.slots:
@@ -351,12 +386,15 @@ class Attempt:
             or key_group_bytes
             or state_bytes != self._logged_state_bytes
             or rescale
+            # Only a commit lets workers forget how to undo a shift.
+            or self._logged_epoch < self.shifts.last_epoch
             or draft.epoch == self._initial_epoch
             or published_epoch > self._logged_published_epoch
         ):
             self.epochs.carry_over(draft)
             return None
         self._logged_published_epoch, self._logged_state_bytes = published_epoch, state_bytes
+        self._logged_epoch = draft.epoch
         outputs = sorted(draft.outputs, key=lambda each: (each.info.sink, each.info.part_index))
         checkpoint = Checkpoint(
             epoch=draft.epoch,

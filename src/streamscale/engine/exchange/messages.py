@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from streamscale.buffers import Buffer
+from streamscale.engine.state.loans import Loan
 from streamscale.graph.watermark import Watermark
 from streamscale.records.batch import Batch, ColumnLoader
 from streamscale.records.encoding import (
@@ -88,6 +89,15 @@ class Handover(_Message):
     in_band_watermark: Watermark = Watermark()
 
 
+class Transfer(_Message):
+    """What a shift moves from the sender to the receiver before epoch."""
+
+    sender: str  # its address
+    in_band_watermark: Watermark
+    chunks: list[bytes] = []  # the changes to returned key groups, or a source's partitions
+    loan: Loan | None = None
+
+
 class StateCopy(_Message):
     """The sender's changes to the key groups that generation moves to the receiver, up to epoch at least."""
 
@@ -96,7 +106,7 @@ class StateCopy(_Message):
     part_count: int  # in the last of the sender's messages of this round, their number; otherwise 0
 
 
-OperatorInput = Records | LargeChunk | Handover
+OperatorInput = Records | LargeChunk | Handover | Transfer
 PeerMessage = OperatorInput | StateCopy | Relayed
 OutgoingMessage = PeerMessage | Forwarded
 

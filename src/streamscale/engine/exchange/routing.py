@@ -1,5 +1,6 @@
 """Which workers get which records of an edge."""
 
+import copy
 from collections.abc import Iterator
 from itertools import accumulate, compress
 from typing import Literal
@@ -70,12 +71,16 @@ class Shuffle:
         self._input_index = input_index
         self._sender_index = sender_index
         self._addresses = addresses
-        self._receivers_by_key_group = receivers_by_key_group
         self._is_keyed = is_keyed
-        self._cumulative_key_group_counts = np.bincount(receivers_by_key_group, minlength=len(addresses)).cumsum()
+        self._set_receivers(receivers_by_key_group)
         self._relays = [
             (hop, msgspec.Raw(encode_message([addresses[index] for index in hop.receiver_indexes]))) for hop in hops
         ]
+
+    def replace_receivers(self, receivers_by_key_group: Array) -> "Shuffle":
+        shuffle = copy.copy(self)
+        shuffle._set_receivers(receivers_by_key_group)
+        return shuffle
 
     def get_first_hops(self) -> list[str]:
         return [hop.address for hop, _ in self._relays] or self._addresses
@@ -104,6 +109,11 @@ class Shuffle:
         """Yield the messages that deliver content to every receiver, as the layout of an empty chunk."""
         chunks: list[Chunk | None] = [Chunk(content, ())]
         return self._address_chunks((attempt, epoch, inbox_index), [chunks] * len(self._addresses))
+
+    def _set_receivers(self, receivers: Array) -> None:
+        self._receivers_by_key_group = receivers
+        if not self._is_keyed and len(self._addresses) > 1:
+            self._cumulative_key_group_counts = np.bincount(receivers, minlength=len(self._addresses)).cumsum()
 
     def _address_chunks(
         self, header: tuple[int, int, int], chunks: list[list[Chunk | None]]

@@ -7,6 +7,7 @@ from itertools import chain
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from streamscale.api.connectors import (
     DELETED_OFFSET,
@@ -128,6 +129,11 @@ class SourceReader:
     def get_partition_fraction(self) -> float:
         """Return the fraction of the source's partitions that this worker owns."""
         return (len(self.partitions) + len(self._tombstones)) / max(1, len(self._names))
+
+    def compare_partition_count(self, key_groups: KeyGroupMask) -> float:
+        """Return the ratio of the series that this worker reads to those of key_groups. Each counts as at least 1."""
+        indexes = np.arange(len(self._series)) % len(key_groups)
+        return max(1, len({each.series for each in self.partitions})) / max(1, int(key_groups[indexes].sum()))
 
     def discover_partitions(self, is_primary: bool = True) -> list[str]:
         """Return the names of the new partitions that this epoch cannot read. is_primary is true in one worker."""

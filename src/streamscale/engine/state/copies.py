@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from streamscale.engine.state.background import BackgroundIo
-from streamscale.engine.state.layout import OFFSET_MASK, Records, Rows
+from streamscale.engine.state.layout import Records, Rows
 from streamscale.engine.state.value_files import LocalFile, ValueFile
 
 

@@ -7,6 +7,7 @@ from typing import NamedTuple, NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
+from streamscale.buffers import Buffer
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.layout import OFFSET_MASK, VALUE_REFERENCE, Records, Rows
 from streamscale.engine.state.sources import ByteSource, compute_checksums
@@ -28,7 +29,7 @@ class LenderError(BaseException):
 class Lender(NamedTuple):
     address: str
     # Blocks until it can return the concatenated values of a value field in the lender's rows. Raises LenderError.
-    read_values: Callable[[str, Rows], bytes]
+    read_values: Callable[[str, Rows], Buffer]
 
 
 class BorrowedFile(ValueFile):

@@ -64,7 +64,7 @@ class LoanBook:
 
     def get_foreign_key_groups(self) -> KeyGroupMask:
         """Return the key groups of other workers that the table has because of a loan."""
-        return (self.borrowed_epochs | self._returned_epochs) != _NONE
+        return (self.borrowed_epochs | self._returned_epochs).astype(bool)
 
     def lend_key_groups(self, key_groups: KeyGroupMask, base_epochs: Epochs) -> Loan:
         """The loan includes the tombstones, since the borrower's merged deltas need them."""

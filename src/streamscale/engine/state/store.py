@@ -17,8 +17,8 @@ from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.exports import copy_rows, plan_handover_exports
 from streamscale.engine.state.layout import RowLayout, Rows
 from streamscale.engine.state.lent_values import Lender
-from streamscale.engine.state.loans import Loan, LoanBook
 from streamscale.engine.state.loading import LoadTask, SegmentLoader, Task
+from streamscale.engine.state.loans import Loan, LoanBook
 from streamscale.engine.state.segments import decode_info, encode_segment, read_rows
 from streamscale.engine.state.sources import create_memory_source
 from streamscale.engine.state.table import RowTable

@@ -229,7 +229,7 @@ class ValueLog:
         self._active_files, self._copies = {}, {}
 
     def _copy_borrowed_values(self, rows: Rows, references: Records) -> Records:
-        """Return the local references. A copy that began earlier can be of a past loan, so its failure means nothing."""
+        """Return the local references. An earlier copy can be of a past loan, so its failure means nothing."""
         earlier = {copy.completion for copy in self._copies.values()}
         while completions := self.request_borrowed_values(rows, references):
             completed = wait(completions).done

@@ -17,12 +17,15 @@ from streamscale.engine.sources.operator import SourceReader
 from streamscale.engine.worker.cycle_collection import defer_cycle_collection, resume_cycle_collection
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.executor import Executor
+from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.lookahead import list_blocked_operators
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.next_generation import NextGeneration
 from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.engine.worker.shifts import Shifter
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
+    AcceptTransfersTask,
     ConfirmCutTask,
     CutTask,
     Epoch,
@@ -30,9 +33,11 @@ from streamscale.engine.worker.tasks import (
     ProcessTask,
     ProposeCutTask,
     SendHandoverTask,
+    SendTransfersTask,
     TaskQueue,
 )
 from streamscale.engine.worker.uploads import Uploader
+from streamscale.engine.worker.work_sampler import WorkSampler
 from streamscale.engine.worker.work_timer import WorkTimer
 from streamscale.protocol.worker import (
     CheckpointRequest,
@@ -112,6 +117,8 @@ class Attempt:
             if part.info.sink not in sinks:
                 raise ValueError(f"sink {part.info.sink!r} has unpublished output, but the job has no such connector")
             publishers[part.info.sink].add_inherited_part(part)
+        in_band = InBandState()
+        self._shifter = Shifter(environment, self.readers, self.tasks, in_band)
         self._executor = Executor(
             environment,
             self.readers,
@@ -121,19 +128,22 @@ class Attempt:
             self._publisher,
             timer,
             report_progress,
+            in_band,
         )
 
     def start_epoch(self, command: StartEpoch) -> None:
-        old_plan, handovers = self.plan, {}
+        old_plan, handovers = self._shifted_plan, {}
         for index, reader in self.readers.items():
             source = self._environment.graph.operators[index].name
             if (names := command.new_partitions.get(source)) and names != self._partitions[source][-len(names) :]:
                 reader.add_partitions(names, old_plan.get_owned_key_groups(index), command.epoch)
                 self._partitions[source] += names
+        self._shifted_plan = shifted_plan = old_plan.apply_shift(command.shift)
         if command.generation != old_plan.assignment.generation:
             assert self._next_generation is not None and self._next_generation.generation == command.generation
-            self._next_generation.plan_source_handovers(old_plan, self._partitions)
+            self._next_generation.plan_source_handovers(self.plan, self._partitions)
             self._activate_plan(self._next_generation.plan)
+            self._shifted_plan = self.plan.apply_shift(command.continued_loans)
             handovers, self._next_generation = self._next_generation.handovers, None
             self.received_copies.clear()  # those of aborted rescales
         now_s = time.monotonic()
@@ -142,8 +152,9 @@ class Attempt:
         epoch = Epoch(
             command,
             duration_s,
-            self.plan,
+            self._shifted_plan,
             self.meter,
+            self._sampler,
             self.meter.unreported_counts,
             self._dead_letters,
             done,
@@ -159,6 +170,8 @@ class Attempt:
         if command.reports_loads:
             self.meter.end_load_interval(self.readers)
         self._epoch_started_at_s = now_s
+        if shifted_plan is not old_plan:
+            self._shifter.queue_tasks(old_plan, shifted_plan, epoch)
         for index, handover in handovers.items():
             if handover.moved:
                 self.tasks.add_task(SendHandoverTask(index, epoch, handover.moved))
@@ -212,6 +225,10 @@ class Attempt:
             self._publish_next(start_s)
         elif (task := self.tasks.pop_ready(start_s, blocked_indexes)) is None:
             return min(background_due_s, self._publisher.due_time_s)
+        elif isinstance(task, SendTransfersTask):
+            self._shifter.send_transfers(task)
+        elif isinstance(task, AcceptTransfersTask):
+            self._shifter.accept_transfers(task)
         elif isinstance(task, SendHandoverTask):
             self._executor.send_handover(task)
         elif isinstance(task, AcceptHandoverTask):
@@ -254,8 +271,10 @@ class Attempt:
                 task.calls.future.cancel()
 
     def _activate_plan(self, plan: WorkerPlan) -> None:
-        self.plan = plan
-        self.meter = Meter(plan, self._environment.graph.key_group_count)
+        self.plan: WorkerPlan = plan  # without loans
+        self._shifted_plan: WorkerPlan = plan  # of the latest epoch
+        self._sampler: WorkSampler = WorkSampler(plan)
+        self.meter: Meter = Meter(plan, self._environment.graph.key_group_count)
         self._update_context(plan)
 
     def _update_context(self, plan: WorkerPlan) -> None:
@@ -278,7 +297,7 @@ class Attempt:
         # Loading the initial state is not a cost of processing records.
         is_measured = epoch.command.epoch != epoch.command.initial_epoch
         counters = epoch.meter.counters[task.operator_index] if is_measured else OperatorMetrics()
-        previous_busy_s = counters.busy_s
+        previous_busy_s, previous_count = counters.busy_s, counters.records_in
         self._start_task(plan.name, counters, start_s)
         # Epochs of the previous generation can still be queued after a switch.
         if get_context().generation != epoch.plan.assignment.generation:
@@ -308,6 +327,8 @@ class Attempt:
             if step.fired_count:
                 counters.firing_busy_s += (firing_fraction + search_fraction) * (counters.busy_s - previous_busy_s)
         self._environment.marker.set_operator("")
+        if is_measured:
+            self._sample_task(epoch.sampler, plan.group, counters.records_in - previous_count)
         # Records that were passed on without a copy stay alive until the next operator has run.
         if all(edge.shuffle for edge in plan.outputs) and not isinstance(task, CutTask):
             resume_cycle_collection()
@@ -317,6 +338,12 @@ class Attempt:
             epoch.done.checkpoint_s += sum(self._publishing_s.values())
             self._publishing_s.clear()
             self._executor.finish_epoch(epoch)
+
+    def _sample_task(self, sampler: WorkSampler, group: str, record_count: int) -> None:
+        """A wait for the slot budget is part of the task that has just ended, and one for a restore is not."""
+        timer = self._timer
+        busy_s = max(time.monotonic(), timer.resume_at_s) - timer.started_at_s - timer.download_wait_s
+        sampler.add_work(group, max(0.0, busy_s), record_count)
 
     def _report_lost_output(self) -> None:
         if self._publisher.lost_since_s < math.inf:
@@ -340,6 +367,7 @@ class Attempt:
         self._environment.marker.set_operator("")
         if not publisher.stall_reason:
             self._publishing_s[info.sink] = self._publishing_s.get(info.sink, 0.0) + self._timer.finish_task()
+            self._sample_task(self._sampler, self._environment.graph.group_names[info.sink], 0)
             if isinstance(operator, SinkOperator) and operator.counts_published_records:
                 counters.records_in += info.record_count
 

@@ -6,11 +6,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from streamscale.api.job import Job
+from streamscale.buffers import Buffer
 from streamscale.engine.exchange.messages import PeerMessage
 from streamscale.engine.exchange.shared_reads import SharedSegmentReader
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.publishing.publisher import Repetition
 from streamscale.engine.state.disk_quota import DiskQuota
+from streamscale.engine.state.layout import Rows
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.progress import OperatorMarker
@@ -38,6 +40,7 @@ class WorkerEnvironment:
     open_links: Callable[[Collection[str], float], Future[None]]
     close_idle_links: Callable[[tuple[int, int]], None]
     wake: Callable[[], None]
+    read_borrowed_values: Callable[[int, str, int, str, Rows], Buffer]  # ValueClient.read_values, which does block
     # By operator index.
     stores: dict[int, StateStore] = field(default_factory=dict)
     repetitions: dict[str, Repetition] = field(default_factory=dict)  # by sink
@@ -62,6 +65,10 @@ class WorkerEnvironment:
                 self.wake,
             )
         return operator.store
+
+    def read_lent_values(self, operator_index: int, field_name: str, rows: Rows) -> list[bytes]:
+        """Any thread may call it."""
+        return self.stores[operator_index].read_lent_values(field_name, rows)
 
     def close_stores(self) -> None:
         while self.stores:

@@ -70,6 +70,7 @@ class Executor:
         publisher: PublisherGroup,
         timer: WorkTimer,
         report_progress: Callable[[], None],
+        in_band: InBandState,
     ) -> None:
         self._environment = environment
         self._readers = readers
@@ -81,7 +82,7 @@ class Executor:
         self._timer = timer
         self._report_progress = report_progress
         self._counted_generations: dict[int, int] = {}  # by operator index: see TimedOperator.reset_counts
-        self._in_band = InBandState()
+        self._in_band = in_band
 
     def send_handover(self, task: SendHandoverTask) -> None:
         command, index = task.epoch.command, task.operator_index
@@ -207,9 +208,12 @@ class Executor:
             batch = Batch.from_records([letter.operator for letter in letters], time.time_ns() // 10**6, letters)
             self._write_output(DEAD_LETTER_OUTPUT, batch, epoch)
         if epoch.command.reports_loads or epoch.command.is_checkpoint:
-            loads = epoch.meter.build_loads(epoch.unreported_counts, self._environment.stores)
+            loads = epoch.meter.build_loads(
+                epoch.plan, epoch.unreported_counts, self._environment.stores, epoch.command.reports_loads
+            )
             epoch.done.loads = loads if epoch.command.reports_loads else self._size_changes.select_changes(loads)
             self._size_changes.record_report(epoch.done.loads)
+        epoch.done.work_samples = epoch.sampler.take_samples()
         self._uploader.finish_epoch(epoch.done)
 
     def _create_step(self, index: int, epoch: Epoch) -> OperatorStep:
@@ -251,7 +255,7 @@ class Executor:
         if records and plan.is_routed_by_key:
             epoch.meter.count_keys(plan.group, records.batch.keys, epoch.unreported_counts)
         elif records and plan.is_routed_evenly:
-            epoch.meter.count_evenly(plan.group, len(records.batch), epoch.unreported_counts)
+            epoch.meter.count_evenly(plan, len(records.batch), epoch.unreported_counts)
         if records and len(plan.origin_shares) > 1:
             for origin in plan.origin_shares:
                 if origin in graph.sources:

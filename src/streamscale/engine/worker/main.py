@@ -18,6 +18,7 @@ import uvloop
 from streamscale.connectors.files.departed_file import agent_link
 from streamscale.engine.exchange.peers import PeerNetwork
 from streamscale.engine.exchange.shared_reads import SegmentServer, SharedSegmentReader
+from streamscale.engine.exchange.value_reads import REQUEST_PREFIX, ValueClient, ValueServer
 from streamscale.engine.state.core_pacer import idle_signal
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
@@ -50,12 +51,16 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
     threading.Thread(target=loop.run_forever, name="io", daemon=True).start()
     peers = PeerNetwork(config.credentials, inbox.put, lambda address: emit(PeerUnreachable(0, address)))
     decode_command = msgspec.msgpack.Decoder(WorkerCommand).decode
+    value_client = ValueClient(peers.connect_for_requests, loop)
+
+    def receive_command(_connection: Connection, frame: bytearray) -> None:
+        inbox.put(command := decode_command(frame))
+        if isinstance(command, Deploy):
+            value_client.start_attempt(command.attempt)
 
     async def start_network() -> Connection:
         await peers.start(config.bind_host, config.advertise_host, config.ports)
-        return await adopt_socket(
-            agent_socket, lambda _, frame: inbox.put(decode_command(frame)), lambda _: os._exit(0)
-        )
+        return await adopt_socket(agent_socket, receive_command, lambda _: os._exit(0))
 
     def bind_to_io_thread(function: Callable[[Argument], None]) -> Callable[[Argument], None]:
         def schedule_call(argument: Argument) -> None:
@@ -90,7 +95,6 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         while True:
             if isinstance(message := inbox.get(), Deploy):
                 emit(Failed(message.attempt, reason, is_persistent=True))
-    peers.on_request = SegmentServer(object_store).handle_request
     environment = WorkerEnvironment(
         job,
         graph,
@@ -105,7 +109,14 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         open_links=lambda *arguments: asyncio.run_coroutine_threadsafe(peers.open_links(*arguments), loop),
         close_idle_links=bind_to_io_thread(peers.close_idle_links),
         wake=lambda: inbox.put(None),
+        read_borrowed_values=value_client.read_values,
     )
+    segment_server, value_server = SegmentServer(object_store), ValueServer(environment.read_lent_values)
+
+    def handle_request(connection: Connection, frame: bytearray) -> None:
+        (value_server if frame.startswith(REQUEST_PREFIX) else segment_server).handle_request(connection, frame)
+
+    peers.on_request = handle_request
     emit(WorkerHello(peers.address))
     _serve_messages(WorkerRuntime(environment, budget), inbox)
 

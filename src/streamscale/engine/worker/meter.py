@@ -12,7 +12,7 @@ from streamscale.autoscaler.work import GroupWork
 from streamscale.engine.sources.operator import SourceReader
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.firing_rate import FiringRate
-from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.engine.worker.plan import OperatorPlan, WorkerPlan
 from streamscale.graph.assignment import Slot
 from streamscale.graph.key_groups import get_key_groups, get_partition_key_group, hash_keys
 from streamscale.protocol.worker import KeyGroupLoad
@@ -47,9 +47,9 @@ class Meter:
         for counts in (self._recent_counts[group], unreported_counts[group]):
             np.add.at(counts, key_groups, len(keys) / len(sample))
 
-    def count_evenly(self, group: str, record_count: int, unreported_counts: Mapping[str, Array]) -> None:
+    def count_evenly(self, plan: OperatorPlan, record_count: int, unreported_counts: Mapping[str, Array]) -> None:
         """Count records that arrive by no key. Otherwise a few keyed records would stand for the group's whole load."""
-        owned = next(plan.owned for plan in self._plans.values() if plan.group == group)
+        group, owned = plan.group, plan.owned
         for counts in (self._recent_counts[group], unreported_counts[group]):
             counts[owned] += record_count / max(int(owned.sum()), 1)
 
@@ -83,7 +83,7 @@ class Meter:
             is_hot = counters.max_key_group_busy_fraction >= _MIN_HOT_KEY_BUSY_FRACTION
             counters.hot_key = self._find_hot_key(group) if is_hot and group in self._sampled_keys else ""
             if index in stores and index not in loading_indexes:
-                counters.state_bytes = int(stores[index].get_key_group_bytes()[self._plans[index].owned].sum())
+                counters.state_bytes = int(stores[index].get_key_group_bytes(self._plans[index].assigned).sum())
         self._measure_large_key_groups(group_slots)
         self._busy_history.append((now_s, {index: counters.busy_s for index, counters in self.counters.items()}))
         return {
@@ -111,17 +111,23 @@ class Meter:
             for group, members in groups.items()
         ]
 
-    def build_loads(self, counts: Mapping[str, Array], stores: Mapping[int, StateStore]) -> dict[str, KeyGroupLoad]:
+    def build_loads(
+        self, plan: WorkerPlan, counts: Mapping[str, Array], stores: Mapping[int, StateStore], has_counts: bool
+    ) -> dict[str, KeyGroupLoad]:
+        """plan is that of the reported epoch. With has_counts, add the key groups that a shift has since moved."""
         state_bytes = {group: np.zeros(self._key_group_count, "<i8") for group in self._recent_counts}
-        for index in self._plans.keys() & stores.keys():
-            state_bytes[self._plans[index].group] += stores[index].get_key_group_bytes()
+        for index in plan.operators.keys() & stores.keys():
+            state_bytes[plan.operators[index].group] += stores[index].get_key_group_bytes(plan.operators[index].owned)
+        masks = {each.group: each.owned for each in plan.operators.values()}
+        if has_counts:
+            masks = {group: owned | (counts[group] > 0) for group, owned in masks.items()}
         return {
             group: KeyGroupLoad(
-                np.flatnonzero(owned).astype("<u2").tobytes(),
-                counts[group][owned].astype("<f4").tobytes(),
-                state_bytes[group][owned].tobytes(),
+                np.flatnonzero(mask).astype("<u2").tobytes(),
+                counts[group][mask].astype("<f4").tobytes(),
+                state_bytes[group][mask].tobytes(),
             )
-            for group, owned in {plan.group: plan.owned for plan in self._plans.values()}.items()
+            for group, mask in masks.items()
         }
 
     def _measure_source(self, index: int, reader: SourceReader) -> None:

@@ -1,6 +1,7 @@
 """One worker's part of an assignment."""
 
-from dataclasses import dataclass, field
+import copy
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot, get_slot_shares
+from streamscale.graph.shifts import Holders, Shift, get_owning_workers, index_workers
 from streamscale.graph.spec import JobGraph
 from streamscale.records.branch_ranks import compute_branch_ranks
 
@@ -25,6 +27,7 @@ class OutputEdge:
     get_keys: KeyFunction | RecordKeyFunction | None
     shuffle: Shuffle | None  # None passes the batch itself to an operator in this worker
     branch_rank: int
+    group: str  # of the receiver
 
 
 @dataclass
@@ -32,7 +35,8 @@ class OperatorPlan:
     name: str
     group: str
     subtask_indexes: list[int]
-    owned: KeyGroupMask
+    assigned: KeyGroupMask
+    owned: KeyGroupMask  # with the borrowed key groups, and without the lent ones
     is_routed_by_key: bool
     # By origin (see OriginReport): the fraction of the operator's latest input that derived from it.
     origin_shares: dict[str, float]
@@ -60,10 +64,8 @@ class WorkerPlan:
         self._key_group_count = graph.key_group_count
         self._relay_receivers: set[str] = set()
         # By group: the index of each of its workers. Subtasks of a group that share a slot run merged.
-        self._workers = {
-            group: {worker: index for index, worker in enumerate(dict.fromkeys(slots))}
-            for group, slots in assignment.placement.items()
-        }
+        self._workers = {group: index_workers(slots) for group, slots in assignment.placement.items()}
+        self._holders: dict[str, Holders] = {}  # of the groups that this worker runs or sends to
         routing, input_origins = plan_routing(job), _list_input_origins(job)
         slot_shares = {
             group: get_slot_shares(slots, assignment.shares.get(group)) for group, slots in assignment.placement.items()
@@ -80,14 +82,15 @@ class WorkerPlan:
                 owned = assignment.get_owned_mask(group, slot)
                 shares = dict.fromkeys(input_origins[name], 1 / len(input_origins[name]))
                 weight = len(receivers) * slot_shares[group][slot] or 1.0
-                plans[name] = OperatorPlan(name, group, subtasks, owned, "key" in routing[name], shares, weight)
+                self._get_holders(group)
+                plans[name] = OperatorPlan(name, group, subtasks, owned, owned, "key" in routing[name], shares, weight)
                 plans[name].is_routed_evenly = "even" in routing[name]
                 plans[name].marks_results = name in marking_names
                 self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
                 if shuffle := self._add_edge(graph.group_names[input_.upstream], group, index, input_index, mode):
                     rank = branch_ranks.get((name, input_index), 0)
-                    edge = OutputEdge(index, input_index, input_.get_keys, shuffle, rank)
+                    edge = OutputEdge(index, input_index, input_.get_keys, shuffle, rank, group)
                     plans[input_.upstream].outputs.append(edge)
         for index, name in enumerate(graph.operators_by_name):
             for input_index, sender in enumerate(related_sources.get(name, ())):
@@ -105,6 +108,29 @@ class WorkerPlan:
                 sole.shuffle = None
         self._mark_leading_operators(graph)
 
+    def apply_shift(self, shift: Shift) -> "WorkerPlan":
+        """Return a copy, since earlier epochs may still be queued. The workers and their messages stay the same."""
+        holders = {group: shift[group].apply_to(self._holders[group]) for group in shift.keys() & self._holders.keys()}
+        if not holders:
+            return self
+        plan = copy.copy(self)
+        plan._holders, plan.operators = self._holders | holders, {}
+        for index, operator in self.operators.items():
+            outputs = [
+                replace(edge, shuffle=edge.shuffle.replace_receivers(holders[edge.group]))
+                if edge.shuffle and edge.group in holders
+                else edge
+                for edge in operator.outputs
+            ]
+            owned = operator.owned
+            if operator.group in holders:
+                owned = holders[operator.group] == self.get_worker_index(operator.group)
+            plan.operators[index] = replace(operator, outputs=outputs, owned=owned)
+        return plan
+
+    def get_worker_index(self, group: str) -> int:
+        return self._workers[group][self._slot]
+
     def count_workers(self, group: str) -> int:
         return len(self._workers[group])
 
@@ -115,7 +141,7 @@ class WorkerPlan:
 
     def split_by_owner(self, group: str, key_groups: KeyGroupMask) -> dict[str, KeyGroupMask]:
         """Return, for the address of each other worker that owns some of key_groups, those that it owns."""
-        owners, workers = self._get_owning_workers(group), list(self._workers[group])
+        owners, workers = self._get_holders(group), list(self._workers[group])
         indexes = [index for index in set(owners[key_groups].tolist()) if workers[index] != self._slot]
         return {self.addresses[workers[index]]: key_groups & (owners == index) for index in indexes}
 
@@ -162,12 +188,13 @@ class WorkerPlan:
             self._relay_receivers.update(grid.list_relayed_receivers(own_address) if grid else ())
         if self._slot not in senders:
             return None
-        hops, owners = grid.list_hops(own_address) if grid else [], self._get_owning_workers(group)
+        hops, owners = grid.list_hops(own_address) if grid else [], self._get_holders(group)
         return Shuffle(operator_index, input_index, origins.index(own_address), targets, hops, owners, mode == "key")
 
-    def _get_owning_workers(self, group: str) -> np.typing.NDArray[np.uint16]:
-        worker_indexes = np.array([self._workers[group][slot] for slot in self.assignment.placement[group]], np.uint16)
-        return worker_indexes[self.assignment.get_owners(group)]
+    def _get_holders(self, group: str) -> Holders:
+        if group not in self._holders:
+            self._holders[group] = get_owning_workers(self.assignment, group)
+        return self._holders[group]
 
 
 def _list_input_origins(job: Job) -> dict[str, set[str]]:

@@ -5,8 +5,9 @@ import threading
 import time
 
 from streamscale.api.context import get_context
-from streamscale.engine.exchange.messages import Handover, LargeChunk, OperatorInput, Records, StateCopy
+from streamscale.engine.exchange.messages import Handover, LargeChunk, OperatorInput, Records, StateCopy, Transfer
 from streamscale.engine.exchange.peers import MessagesLost
+from streamscale.engine.state.lent_values import LenderError
 from streamscale.engine.worker.attempt import Attempt
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochOverrun
@@ -81,13 +82,18 @@ class WorkerRuntime:
             self._environment.emit(EpochAbandoned(self._attempt_number, str(overrun), overrun.timer_backlog))
             self._close_attempt()
             return 0.0
+        except LenderError as error:
+            self._environment.marker.set_operator("")
+            self._environment.emit(Failed(self._attempt_number, str(error), unreachable_address=error.address))
+            self._close_attempt()
+            return 0.0
         except (Exception, SystemExit) as error:
             self._fail_attempt(error)
             return 0.0
 
     def _dispatch_message(self, attempt: Attempt, message: Incoming) -> None:
         match message:
-            case Records() | LargeChunk() | Handover():
+            case Records() | LargeChunk() | Handover() | Transfer():
                 attempt.tasks.receive_message(message)
             case StateCopy():
                 attempt.received_copies.append(message)

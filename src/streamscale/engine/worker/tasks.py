@@ -9,11 +9,12 @@ from typing import Any
 
 from streamscale.api.connectors import DeadLetter
 from streamscale.engine.event_time.in_band import WatermarkSteps
-from streamscale.engine.exchange.messages import Chunk, LargeChunk, OperatorInput, Records
+from streamscale.engine.exchange.messages import Chunk, LargeChunk, OperatorInput, Records, Transfer
 from streamscale.engine.operators.asynchronous import CallBatch, CallTotals
 from streamscale.engine.sources.cut import CombinedCut
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.engine.worker.work_sampler import WorkSampler
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.watermark import Watermark
 from streamscale.protocol.worker import EpochDone, OriginReport, StartEpoch
@@ -27,6 +28,7 @@ class Epoch:
     duration_s: float  # since the previous epoch started
     plan: WorkerPlan
     meter: Meter
+    sampler: WorkSampler
     unreported_counts: dict[str, Array]
     # Shared by the epochs of one checkpoint. After a switch, a later checkpoint can finish first and be rolled back.
     dead_letters: list[DeadLetter]
@@ -60,6 +62,7 @@ class Inbox:
     handover_count: int = 0
     handover_chunks: list[bytes] = field(default_factory=list)
     handover_watermark: Watermark = field(default_factory=Watermark)
+    transfers: list[Transfer] = field(default_factory=list)
     value_reads: list[Future[Any]] | None = None  # see lookahead.py
     cut: CombinedCut | None = None  # of a source; the messages are then its confirmations
 
@@ -127,8 +130,33 @@ class AcceptHandoverTask:
     input_complete_at_s: float | None = None
 
 
+@dataclass(slots=True)
+class SendTransfersTask:
+    operator_index: int
+    epoch: Epoch
+    group: str
+    moved: dict[str, KeyGroupMask]  # by the receiver's address
+    own_key_groups: KeyGroupMask  # These are lent. The others are returned.
+
+
+@dataclass(slots=True)
+class AcceptTransfersTask:
+    operator_index: int
+    epoch: Epoch
+    group: str
+    sender_count: int
+
+
 CutTask = ProposeCutTask | ConfirmCutTask
-Task = ProcessTask | CutTask | FinishCallsTask | SendHandoverTask | AcceptHandoverTask
+Task = (
+    ProcessTask
+    | CutTask
+    | FinishCallsTask
+    | SendHandoverTask
+    | AcceptHandoverTask
+    | SendTransfersTask
+    | AcceptTransfersTask
+)
 
 
 def get_proposal_index(operator_index: int) -> int:
@@ -166,6 +194,12 @@ class TaskQueue:
         tasks = [task for task in self._queues[operator_index] if isinstance(task, ProcessTask)]
         return [task.epoch.command.epoch for task in tasks if self._is_ready(task, 0.0)]
 
+    def forget_value_reads(self, operator_index: int) -> None:
+        """The operator has new key groups, whose values its queued epochs have not requested."""
+        for (_, index), inbox in self.inboxes.items():
+            if index == operator_index:
+                inbox.value_reads = None
+
     def receive_message(self, message: OperatorInput) -> None:
         inbox = self.inboxes[message.epoch, message.operator_index]
         if isinstance(message, Records):
@@ -177,6 +211,8 @@ class TaskQueue:
         elif isinstance(message, LargeChunk):
             inbox.awaited_chunk_count -= 1
             inbox.chunks.append(message.chunk)
+        elif isinstance(message, Transfer):
+            inbox.transfers.append(message)
         else:
             inbox.handover_count += 1
             inbox.handover_chunks += message.chunks
@@ -197,8 +233,10 @@ class TaskQueue:
         return self._queues[first.operator_index].popleft()
 
     def _is_ready(self, task: Task, now_s: float) -> bool:
-        if isinstance(task, SendHandoverTask):
+        if isinstance(task, SendHandoverTask | SendTransfersTask):
             return not self._call_queues.get(task.operator_index)
+        if isinstance(task, AcceptTransfersTask):
+            return len(self.inboxes[task.epoch.command.epoch, task.operator_index].transfers) >= task.sender_count
         if isinstance(task, FinishCallsTask | ProposeCutTask):
             return True
         index = get_proposal_index(task.operator_index) if isinstance(task, ConfirmCutTask) else task.operator_index

@@ -72,6 +72,9 @@ class EpochTracker:
     def record_progress(self, now_s: float) -> None:
         self.progress_at_s = now_s
 
+    def has_discovered_partitions(self) -> bool:
+        return bool(self._discovered)
+
     def has_first_partitions(self) -> bool:
         """Return whether admit_partitions would give a source its first partitions."""
         return not all(map(self.partitions.get, self._discovered))

@@ -18,16 +18,21 @@ class Phase:
     allows_partitions = True
     # Whether workers outside the latest assignment may still need commits, to publish their output.
     has_leaving_workers = False
+    # Until a switch is committed, old owners keep the rows that they handed over, and could not borrow them.
+    allows_shifts = False
 
 
 class Steady(Phase):
     """The latest assignment is committed, and no other worker runs."""
+
+    allows_shifts = True
 
 
 class Preparing(Phase):
     """The workers of the next generation prefetch."""
 
     allows_bases = False
+    allows_shifts = True
 
 
 @dataclass(frozen=True)
@@ -64,7 +69,7 @@ class Committing(Phase):
 class Releasing(Phase):
     """Workers that the committed rescale removed still have output to publish."""
 
-    has_leaving_workers = True
+    has_leaving_workers = allows_shifts = True
 
 
 class Draining(Phase):

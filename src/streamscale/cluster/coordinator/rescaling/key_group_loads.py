@@ -23,11 +23,12 @@ class KeyGroupLoadEstimate:
     def add_report(self, report: KeyGroupLoad) -> None:
         key_groups, record_counts = np.frombuffer(report.key_groups, "<u2"), np.frombuffer(report.record_counts, "<f4")
         self._counts *= _DECAYS[:, None]
-        self._counts[:, key_groups] += record_counts
+        # After a shift, two workers report the same key group.
+        self._counts += np.bincount(key_groups, record_counts, len(self.state_bytes))
         self._noise_variances *= _DECAYS**2
         self._noise_variances += record_counts.sum() / len(self.state_bytes)
-        self.state_bytes = np.zeros_like(self.state_bytes)
-        self.update_sizes(report)
+        sizes = np.frombuffer(report.state_bytes, "<i8")
+        self.state_bytes = np.bincount(key_groups, sizes, len(self.state_bytes)).astype(np.int64)
 
     def update_sizes(self, report: KeyGroupLoad) -> None:
         """Replace the sizes of the key groups in report. Callers may still hold the previous array."""

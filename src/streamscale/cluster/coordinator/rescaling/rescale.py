@@ -99,6 +99,8 @@ class Rescale:
         # On a full cluster, the controller starts a job on fewer slots than it reserves.
         self._allow_cpu_overcommit = request.allow_cpu_overcommit or not self.record.old_parallelism
         self._size_report_epoch = attempt.request_load_report() if attempt else 0
+        if attempt and mode == "live":
+            attempt.shifts.prepare_rescale(target)
         self._old_reservations = context.workers.reservations
         self._has_requested_workers = False
         self._update_record(generation=target.generation, mode=mode)
@@ -137,8 +139,10 @@ class Rescale:
         return ""
 
     def is_reserved(self) -> bool:
-        """Return whether the workers listen, and a running job has measured its state since the request."""
-        return self._has_workers() and (not self._attempt or self._attempt.load_report_epoch >= self._size_report_epoch)
+        """Return whether the workers listen, and a running job has measured its state and is ready to move it."""
+        attempt = self._attempt
+        is_ready = not attempt or (attempt.load_report_epoch >= self._size_report_epoch and attempt.allows_prefetch())
+        return self._has_workers() and is_ready
 
     def describe_disk_error(self) -> str:
         """Return an empty string unless a running job's state has outgrown the target since the reservation."""
@@ -165,6 +169,8 @@ class Rescale:
 
     def abort(self, reason: str, now_s: float, outcome: Literal["aborted", "refused"] = "aborted") -> None:
         context = self._context
+        if self._attempt:
+            self._attempt.shifts.cancel_rescale()
         if self._has_requested_workers:
             context.workers.retain_workers(context.attempt, self._old_reservations)
         context.submit_commit(now_s, rescale=self.build_outcome(outcome, now_s, reason))

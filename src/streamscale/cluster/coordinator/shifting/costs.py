@@ -1,0 +1,99 @@
+"""Estimates, from work samples, what each worker of each forward group currently needs per record."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from streamscale.graph.assignment import Assignment
+from streamscale.graph.shifts import index_workers
+from streamscale.protocol.work_samples import decode_samples
+
+Floats = NDArray[np.float64]
+
+# The time constants of the recent and the lasting averages. A host's slow periods last from seconds to minutes.
+_HORIZONS_S = np.array([[1.5], [8.0]])
+_RECENT, _LASTING = 0, 1
+_TRANSFER_HORIZON_S = 30.0
+# The first samples of a generation include cold caches, and too few records.
+_MIN_OBSERVED_S = 1.0
+
+
+class WorkerCosts:
+    """A member is one worker of one forward group. Each group's members are consecutive."""
+
+    def __init__(self, assignment: Assignment, now_s: float) -> None:
+        members = [list(index_workers(slots)) for slots in assignment.placement.values()]
+        slot_indexes = {slot: index for index, slot in enumerate(sorted(assignment.get_slots()))}
+        self.slots = list(slot_indexes)
+        self.member_slots = np.array([slot_indexes[slot] for slots in members for slot in slots])
+        self._bounds = np.cumsum([0, *map(len, members)])
+        self._member_groups = np.repeat(np.arange(len(members)), np.diff(self._bounds))
+        self._generation = assignment.generation
+        self._unread_samples: list[bytes] = []
+        self._updated_at_s = now_s
+        # Decayed sums. Each has a row for each of _HORIZONS_S.
+        self._observed_s = np.zeros_like(_HORIZONS_S)
+        self._busy_s, self._record_counts = np.zeros((2, len(_HORIZONS_S), len(self.member_slots)))
+        self._member_transfer_s = np.zeros(len(self.member_slots))
+        # Decayed sums by group, with a row for loans and one for returns.
+        self._transfer_s, self._transfer_counts = np.zeros((2, 2, len(members)))
+
+    def get_members(self, group_index: int) -> slice:
+        return slice(int(self._bounds[group_index]), int(self._bounds[group_index + 1]))
+
+    def add_samples(self, content: bytes) -> None:
+        self._unread_samples.append(content)
+
+    def update_averages(self, now_s: float) -> bool:
+        """Return whether there are enough samples for an estimate."""
+        samples, self._unread_samples = decode_samples(b"".join(self._unread_samples)), []
+        samples = samples[samples["generation"] == self._generation]
+        elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
+        if not (len(samples) or self._observed_s.any()):
+            return False
+        groups, decays = samples["group_index"], np.exp(-elapsed_s / _HORIZONS_S)
+        members = self._bounds[groups] + samples["worker_index"]
+
+        def sum_by_member(values: NDArray[Any]) -> Floats:
+            return np.bincount(members, values, len(self.member_slots)).astype(np.float64)
+
+        self._observed_s = self._observed_s * decays + elapsed_s
+        self._busy_s = self._busy_s * decays + sum_by_member(samples["busy_s"])
+        self._record_counts = self._record_counts * decays + sum_by_member(samples["record_count"])
+        self._member_transfer_s *= decays[_RECENT]
+        self._member_transfer_s += sum_by_member(samples["loan_s"] + samples["return_s"])
+        for sums, names in (
+            (self._transfer_s, ("loan_s", "return_s")),
+            (self._transfer_counts, ("loan_count", "return_count")),
+        ):
+            sums *= math.exp(-elapsed_s / _TRANSFER_HORIZON_S)
+            sums += [np.bincount(groups, samples[name], sums.shape[1]) for name in names]
+        return bool(self._observed_s[_LASTING, 0] >= _MIN_OBSERVED_S)
+
+    def get_max_busy_fraction(self) -> float:
+        return float(np.bincount(self.member_slots, self._busy_s[_RECENT]).max() / self._observed_s[_RECENT, 0])
+
+    def get_transfer_fractions(self) -> Floats:
+        """Return, by slot, the recent fraction of its time that loans and returns took."""
+        fractions: Floats = np.bincount(self.member_slots, self._member_transfer_s) / _HORIZONS_S[_RECENT, 0]
+        return fractions
+
+    def estimate_transfer_s(self, group_index: int, is_return: bool, default_s: float) -> float:
+        """Return the time of both workers for one key group. default_s counts as the time of one more."""
+        index = int(is_return), group_index
+        return float((self._transfer_s[index] + default_s) / (self._transfer_counts[index] + 1))
+
+    def estimate_group_loads(self) -> tuple[Floats, Floats]:
+        """Return, by member, its busy fraction if it had all of its group's records: recently, and at worst.
+
+        A member without records has its group's mean cost.
+        """
+        starts, groups = self._bounds[:-1], self._member_groups
+        group_counts = np.maximum(np.add.reduceat(self._record_counts, starts, axis=1), 1e-9)
+        mean_costs_s = np.add.reduceat(self._busy_s, starts, axis=1) / group_counts
+        costs_s = (self._busy_s + mean_costs_s[:, groups]) / (self._record_counts + 1)
+        rates = (group_counts[_RECENT] / self._observed_s[_RECENT])[groups]
+        loads = np.maximum(costs_s * rates, 1e-6)
+        return loads[_RECENT], loads.max(axis=0)

@@ -1,0 +1,209 @@
+"""The loans of one attempt: when they change, and how they give way to a rescale.
+
+Loans are not logged. A segment names its key groups, whoever wrote it, and a new attempt starts without loans.
+"""
+
+import math
+from collections.abc import Container
+
+import numpy as np
+
+from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.shifting.balance import (
+    MIN_OVERLOAD,
+    GroupBalancer,
+    GroupCosts,
+    GroupLoans,
+    WorkerLimits,
+    compute_level,
+    get_overload_threshold,
+)
+from streamscale.cluster.coordinator.shifting.costs import Floats, WorkerCosts
+from streamscale.graph.assignment import Assignment
+from streamscale.graph.shifts import Holders, Shift, describe_moves, get_owning_workers, index_workers
+
+# A worker with this load falls behind, so the shift that relieves it gets an early checkpoint.
+_URGENT_LOAD = 0.95
+_MIN_UPDATE_INTERVAL_S = 0.1
+# A worker's time for the transfers of one shift, which delay its epoch, and the most that they may take on average.
+_TRANSFER_BUDGET_S = 0.06
+_MAX_TRANSFER_FRACTION = 0.1
+# Until it is measured. Small values move this fast, and large ones faster, since only their rows move.
+_DEFAULT_TRANSFER_BYTES_PER_S = 100e6
+# Of a node's unreserved disk, for all values of the key groups that this job's workers borrow there.
+_FREE_DISK_FRACTION = 0.5
+_NO_WORKER = np.iinfo(np.uint16).max
+
+
+class ShiftPlanner:
+    def __init__(self, context: JobContext, assignment: Assignment, now_s: float) -> None:
+        self.last_epoch = 0  # that began with a shift
+        self.last_source_epoch = 0  # that began with a shift of partitions
+        self._context = context
+        self._source_groups = {context.record.graph.group_names[name] for name in context.record.graph.sources}
+        self._adopt_assignment(assignment, now_s)
+
+    def add_samples(self, content: bytes) -> None:
+        self._costs.add_samples(content)
+
+    def expire_fractions(self) -> None:
+        """The job has measured its key groups again."""
+        self._has_current_fractions = False
+
+    def count_lent_key_groups(self) -> int:
+        return sum([len(loans.lent_key_groups) for loans in self._loans.values()])
+
+    def needs_checkpoint(self, now_s: float) -> bool:
+        """Return whether a worker falls behind, and others of its group could relieve it."""
+        if not (self._update_estimates(now_s) and self._is_shift_useful):
+            return False
+        group_loads = self._costs.estimate_group_loads()[0]
+        slot_loads = self._sum_by_slot(group_loads)
+        for index, loans in enumerate(self._loans.values()) if slot_loads.max() >= _URGENT_LOAD else ():
+            members = self._costs.get_members(index)
+            loads = slot_loads[self._costs.member_slots[members]]
+            if (load := loads.max()) >= _URGENT_LOAD and load > get_overload_threshold(
+                compute_level(loans, group_loads[members], loads)
+            ):
+                return True
+        return False
+
+    def plan_shift(self, epoch: int, may_move_partitions: bool, now_s: float) -> Shift:
+        """epoch must directly follow a checkpoint. The result is applied."""
+        excluded_groups = () if may_move_partitions else self._source_groups
+        targets = self._recall_excluded_loans(epoch)
+        if not targets and self._update_estimates(now_s):
+            targets = self._balance_groups(excluded_groups)
+            # An overload that nothing can relieve, such as a hot key, must not keep shortening the interval.
+            self._is_shift_useful = bool(targets)
+        else:
+            self._is_shift_useful = True
+        return self._apply_holders(epoch, targets)
+
+    def prepare_rescale(self, target: Assignment) -> None:
+        """Keep each key group from the worker that will prefetch it, whose store can have only one copy."""
+        for group, loans in self._loans.items():
+            indexes = index_workers(self._assignment.placement[group])
+            workers = np.array([indexes.get(slot, _NO_WORKER) for slot in target.placement[group]], np.uint16)
+            loans.excluded_borrowers = workers[target.get_owners(group)]
+        self._rescale_epoch = self.last_epoch
+
+    def cancel_rescale(self) -> None:
+        for loans in self._loans.values():
+            loans.excluded_borrowers = loans.owners
+        self._rescale_epoch = 0
+
+    def get_prefetch_epoch(self) -> float:
+        """Return the epoch that must be committed before a prefetch may replace the copies of earlier loans."""
+        has_excluded_loans = any(
+            len(each.lent_key_groups) and each.get_excluded_loans().any() for each in self._loans.values()
+        )
+        return math.inf if has_excluded_loans else self._rescale_epoch
+
+    def switch_assignment(self, epoch: int, target: Assignment, now_s: float) -> tuple[Shift, Shift]:
+        """Return the shift that precedes the handovers, and the loans that continue in target.
+
+        A loan continues if its owner stays the same, and its borrower stays in the group.
+        """
+        returns, kept = {}, {}
+        for group, loans in self._loans.items():
+            if len(loans.lent_key_groups):
+                indexes = index_workers(target.placement[group])
+                slots = index_workers(self._assignment.placement[group])
+                workers = np.array([indexes.get(slot, _NO_WORKER) for slot in slots], np.uint16)
+                owners, holders = get_owning_workers(target, group), workers[loans.holders]
+                is_kept = (workers[loans.owners] == owners) & (holders != _NO_WORKER)
+                returns[group] = np.where(is_kept, loans.holders, loans.owners)
+                kept[group] = np.where(is_kept, holders, owners)
+        shift = self._apply_holders(epoch, returns)
+        self._adopt_assignment(target, now_s)
+        return shift, self._apply_holders(epoch, kept)
+
+    def _adopt_assignment(self, assignment: Assignment, now_s: float) -> None:
+        self._assignment = assignment
+        self._costs = WorkerCosts(assignment, now_s)
+        self._loans = {
+            group: GroupLoans(get_owning_workers(assignment, group), len(set(slots)))
+            for group, slots in assignment.placement.items()
+        }
+        self._rescale_epoch = 0
+        self._updated_at_s = now_s
+        self._has_estimates = self._has_current_fractions = False
+        self._is_shift_useful = True
+
+    def _update_estimates(self, now_s: float) -> bool:
+        """Return whether there may be anything to shift."""
+        if now_s >= self._updated_at_s + _MIN_UPDATE_INTERVAL_S:
+            self._updated_at_s, self._has_estimates = now_s, self._costs.update_averages(now_s)
+        if not self._has_estimates:
+            return False
+        if self._costs.get_max_busy_fraction() < MIN_OVERLOAD and not self.count_lent_key_groups():
+            self._is_shift_useful = True
+            return False
+        if not self._has_current_fractions:
+            self._has_current_fractions, context = True, self._context
+            stats = context.measurements.get_key_group_stats(context.record.graph, context.committed.partitions)
+            for group, loans in self._loans.items():
+                if total := stats[group].loads.sum():
+                    loans.fractions = stats[group].loads.astype(np.float64) / total
+                loans.state_bytes = stats[group].state_bytes
+                loans.update_shares()
+        return True
+
+    def _sum_by_slot(self, group_loads: Floats) -> Floats:
+        shares = np.concatenate([loans.shares for loans in self._loans.values()])
+        return np.bincount(self._costs.member_slots, group_loads * shares).astype(np.float64)
+
+    def _balance_groups(self, excluded_groups: Container[str]) -> dict[str, Holders]:
+        costs, targets = self._costs, {}
+        recent_loads, worst_loads = costs.estimate_group_loads()
+        budgets_s = _TRANSFER_BUDGET_S * (costs.get_transfer_fractions() < _MAX_TRANSFER_FRACTION)
+        by_slot = np.stack(
+            [self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads), budgets_s, self._get_free_bytes()]
+        )
+        for index, (group, loans) in enumerate(self._loans.items()):
+            if loans.worker_count == 1 or group in excluded_groups:
+                continue
+            members = costs.get_members(index)
+            limits = by_slot[:, costs.member_slots[members]].copy(order="C")
+            default_s = float(loans.state_bytes.mean()) / _DEFAULT_TRANSFER_BYTES_PER_S
+            transfers_s = [costs.estimate_transfer_s(index, is_return, default_s) for is_return in (False, True)]
+            group_costs = GroupCosts(recent_loads[members], worst_loads[members], *transfers_s)
+            holders = GroupBalancer(loans, group_costs, WorkerLimits(*limits)).plan_holders()
+            by_slot[:, costs.member_slots[members]] = limits
+            if np.count_nonzero(holders != loans.holders):
+                targets[group] = holders
+        return targets
+
+    def _get_free_bytes(self) -> Floats:
+        """Return, by slot, how much more state it may borrow."""
+        nodes, costs = self._context.nodes, self._costs
+        resources = {
+            each: nodes.get_free_resources(each) for each in {slot.node_id for slot in costs.slots} if each in nodes
+        }
+        slot_bytes = {node_id: each.free_disk_bytes / each.slot_count for node_id, each in resources.items()}
+        free_bytes: Floats = _FREE_DISK_FRACTION * np.array([slot_bytes.get(slot.node_id, 0.0) for slot in costs.slots])
+        for index, loans in enumerate(self._loans.values()):
+            lent, slots = loans.lent_key_groups, costs.member_slots[costs.get_members(index)]
+            free_bytes[slots] -= np.bincount(loans.holders[lent], loans.state_bytes[lent], loans.worker_count)
+        return free_bytes
+
+    def _recall_excluded_loans(self, epoch: int) -> dict[str, Holders]:
+        if self.get_prefetch_epoch() < math.inf:
+            return {}
+        self._rescale_epoch = epoch
+        return {
+            group: np.where(each.get_excluded_loans(), each.owners, each.holders) for group, each in self._loans.items()
+        }
+
+    def _apply_holders(self, epoch: int, targets: dict[str, Holders]) -> Shift:
+        shift = {}
+        for group, holders in targets.items():
+            loans = self._loans[group]
+            if (moves := describe_moves(loans.holders, holders)).key_groups:
+                shift[group], loans.holders, self.last_epoch = moves, holders, epoch
+                loans.update_shares()
+                loans.last_borrowers[loans.lent_key_groups] = holders[loans.lent_key_groups]
+        if not self._source_groups.isdisjoint(shift):
+            self.last_source_epoch = epoch
+        return shift

@@ -1,0 +1,36 @@
+"""What a worker has recently done for each forward group. The coordinator plans shifts from these samples.
+
+They are packed, because a wide job sends thousands a second, which an agent only concatenates.
+"""
+
+import struct
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+class WorkSample(NamedTuple):
+    generation: int
+    group_index: int  # in the assignment's placement
+    worker_index: int  # see graph/shifts.py
+    busy_s: float  # wall-clock time, so it includes what the host and other threads took
+    record_count: float  # summed over the group's operators
+    # The time for sending or receiving loans, and their key groups. Likewise for returns.
+    loan_s: float
+    loan_count: float
+    return_s: float
+    return_count: float
+
+
+_FORMAT = "IHHffffff"
+_PACKER = struct.Struct(f"<{_FORMAT}")
+_DTYPE = np.dtype([(name, f"<{code}") for name, code in zip(WorkSample._fields, _FORMAT, strict=True)])
+
+
+def encode_sample(sample: WorkSample) -> bytes:
+    return _PACKER.pack(*sample)
+
+
+def decode_samples(content: bytes) -> NDArray[np.void]:
+    return np.frombuffer(content, _DTYPE)

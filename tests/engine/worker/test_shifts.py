@@ -1,0 +1,142 @@
+"""Output must not depend on shifts, whatever rescales and rollbacks they meet."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from streamscale import Job
+from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
+from streamscale.engine.exchange import relay
+from streamscale.engine.state.store import StateStore
+from streamscale.protocol import worker as protocol
+from tests.engine.worker import test_determinism as base
+from tests.engine.worker.test_determinism import EPOCH_COUNT, get_watermark_ms, run_to_end
+
+
+def append_value(record, context):
+    context.state = [*(context.state or [10**12] * 3)[-20:], record["value"]]
+    yield {"value": sum(context.state)}
+
+
+async def double_value(record):
+    return {"value": 2 * record["value"]}
+
+
+def build_job():
+    job = base.build_job()
+    values = job.source("values", base.build_source(3, int)).key_by().map("doubled", double_value)
+    values.process("lists", append_value, state=list[int]).sink("lists-sink")
+    return job
+
+
+class RandomShifts:
+    """Runs the coordinator's planner with random decisions."""
+
+    def __init__(self, harness):
+        self.harness, self.random = harness, np.random.default_rng(harness.random.randrange(1000))
+        self.start_attempt()
+
+    def start_attempt(self):
+        context = SimpleNamespace(record=SimpleNamespace(graph=self.harness.graph))
+        self.planner = ShiftPlanner(context, self.harness.assignment, 0.0)
+        self.planner._update_estimates = lambda now_s: True
+        self.planner._balance_groups = lambda excluded_groups: {
+            group: self.draw_holders(loans) for group, loans in self.planner._loans.items()
+        }
+
+    def draw_holders(self, loans):
+        drawn = self.random.integers(loans.worker_count, size=len(loans.owners)).astype(np.uint16)
+        drawn = np.where((loans.holders != loans.owners) | (drawn == loans.excluded_borrowers), loans.owners, drawn)
+        return np.where(self.random.random(len(drawn)) < 0.4, drawn, loans.holders)
+
+    def shift(self):
+        harness = self.harness
+        harness.start_epoch(get_watermark_ms(harness), is_checkpoint=True)
+        harness.start_epoch(get_watermark_ms(harness), shift=self.planner.plan_shift(harness.epoch + 1, True, 0.0))
+        harness.run_steps(harness.random.randrange(300))
+
+    def rescale(self, target):
+        harness = self.harness
+        self.planner.prepare_rescale(target)
+        while harness.committed_epoch < self.planner.get_prefetch_epoch():
+            self.shift()
+            harness.checkpoint(get_watermark_ms(harness))
+        harness.prefetch(target, is_peer_copy=harness.random.random() < 0.5)
+        since_epoch = harness.committed_epoch
+        self.shift()
+        if harness.random.random() < 0.2:
+            self.planner.cancel_rescale()
+            return harness.cancel_prefetch()
+        harness.start_epoch(get_watermark_ms(harness), is_checkpoint=True)
+        harness.assignment = target
+        shift, loans = self.planner.switch_assignment(harness.epoch + 1, target, 0.0)
+        harness.start_epoch(
+            get_watermark_ms(harness), handover_since_epoch=since_epoch, shift=shift, continued_loans=loans
+        )
+
+
+def build_similar_assignment(harness):
+    """Most key groups keep their owner, so that some loans continue through the switch."""
+    old, new = harness.assignment, harness.build_assignment(range(1, 7), slot_count=6)
+    for group in harness.random.sample(list(old.placement), len(old.placement) // 2):
+        new.placement[group] = (*old.placement[group], *new.placement[group][:1])
+        owners = old.get_owners(group).copy()
+        owners[harness.random.sample(range(len(owners)), 3)] = len(old.placement[group])
+        new.owners[group] = owners.tobytes()
+    return new
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_output_with_shifts_equals_that_of_one_worker(start_workers, monkeypatch, seed):
+    expected = run_to_end(start_workers(build_job, parallelism=1))
+    if seed % 2:
+        monkeypatch.setattr(relay, "MIN_RELAYED_WORKER_COUNT", 2)
+        monkeypatch.setattr(relay, "RECEIVERS_PER_RELAY", 1)
+    served_counts, read_lent_values = [], StateStore.read_lent_values
+
+    def count_served_values(store, field_name, rows):
+        served_counts.append(len(rows))
+        return read_lent_values(store, field_name, rows)
+
+    monkeypatch.setattr(StateStore, "read_lent_values", count_served_values)
+    harness = start_workers(build_job, range(2, 7), seed)
+    harness.checkpoint(get_watermark_ms(harness))
+    shifts = RandomShifts(harness)
+    while harness.epoch < EPOCH_COUNT:
+        action, old = harness.random.choice(["shift", "rescale", "abort", "kill"]), harness.assignment
+        for _ in range(harness.random.randint(1, 2)):
+            shifts.shift()
+        if action in ("rescale", "abort"):
+            shifts.rescale(build_similar_assignment(harness))
+        if action in ("abort", "kill"):
+            harness.run_steps(harness.random.randrange(400))
+            harness.kill_worker(harness.random.choice(list(harness.workers)))
+            harness.deploy(old)
+            shifts.start_attempt()
+        harness.checkpoint(get_watermark_ms(harness))
+
+    assert run_to_end(harness) == expected
+    assert sum(served_counts) > 0
+
+
+def test_borrower_of_a_lost_lender_fails_the_attempt_and_keeps_its_own_state(start_workers):
+    def build_list_job():
+        job = Job("job", key_groups=16)
+        job.source("values", base.build_source(3, int)).process("lists", append_value, state=list[int]).sink("sink")
+        return job
+
+    expected = run_to_end(start_workers(build_list_job, parallelism=1))
+    harness = start_workers(build_list_job, parallelism=2)
+    harness.checkpoint(get_watermark_ms(harness))
+    shifts, stores = RandomShifts(harness), [dict(environment.stores) for _, environment in harness.workers.values()]
+    for _, environment in harness.workers.values():
+        environment.read_lent_values = lambda *_: {}["the lender is lost"]
+    with pytest.raises(Exception, match="cannot read state from worker"):
+        shifts.shift()
+        harness.checkpoint(get_watermark_ms(harness))
+    assert not any(failure.is_persistent for failure in harness.get_events(protocol.Failed))
+
+    harness.deploy(harness.assignment)
+    assert run_to_end(harness) == expected
+    assert [environment.stores for _, environment in harness.workers.values()] == stores
