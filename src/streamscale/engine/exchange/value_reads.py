@@ -51,7 +51,7 @@ class ValueServer:
             return
         for start in range(0, len(content) + 1, _FRAME_BYTES):
             part = content[start : start + _FRAME_BYTES]
-            loop.call_soon_threadsafe(connection.send, [part, _CONTINUED if len(part) == _FRAME_BYTES else _COMPLETE])
+            loop.call_soon_threadsafe(connection.send, (part, _CONTINUED if len(part) == _FRAME_BYTES else _COMPLETE))
 
 
 class _LenderLink:

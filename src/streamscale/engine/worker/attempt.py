@@ -77,6 +77,7 @@ class Attempt:
         self._committed_generation = deploy.assignment.generation
         self._next_generation: NextGeneration | None = None
         self._partitions = {source: list(deploy.partitions.get(source, ())) for source in graph.sources}
+        self._shifted_plan: WorkerPlan  # of the latest epoch
         self._activate_plan(WorkerPlan(job, graph, environment.slot, deploy.assignment, dict(deploy.addresses)))
         environment.open_links(self.plan.get_peer_addresses(), 0.0)
         environment.setups.start_setups(self.plan.operators)
@@ -272,7 +273,7 @@ class Attempt:
 
     def _activate_plan(self, plan: WorkerPlan) -> None:
         self.plan: WorkerPlan = plan  # without loans
-        self._shifted_plan: WorkerPlan = plan  # of the latest epoch
+        self._shifted_plan = plan
         self._sampler: WorkSampler = WorkSampler(plan)
         self.meter: Meter = Meter(plan, self._environment.graph.key_group_count)
         self._update_context(plan)
