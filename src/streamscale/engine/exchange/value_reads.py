@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import numpy as np
 
+from streamscale.buffers import Buffer
 from streamscale.engine.exchange.shared_reads import Connect
 from streamscale.engine.state.layout import Rows
 from streamscale.engine.state.lent_values import LenderError
@@ -59,14 +60,14 @@ class _LenderLink:
 
     def __init__(self, connect: Connect, address: str) -> None:
         self.is_closed = False
-        self._replies: deque[asyncio.Future[bytearray]] = deque()
-        self._content = bytearray()
+        self._replies: deque[asyncio.Future[Buffer]] = deque()
+        self._parts: list[memoryview] = []  # of the next reply
         self._unsent: list[bytes] = []
         self._connection: Connection | None = None
         self._connect_task = asyncio.ensure_future(self._open(connect, address))
 
-    async def request_values(self, request: _Request) -> bytearray:
-        reply: asyncio.Future[bytearray] = asyncio.get_running_loop().create_future()
+    async def request_values(self, request: _Request) -> Buffer:
+        reply: asyncio.Future[Buffer] = asyncio.get_running_loop().create_future()
         self._replies.append(reply)
         self._unsent.append(msgspec.msgpack.encode(request))
         self._send_requests()
@@ -96,12 +97,14 @@ class _LenderLink:
             self._connection.send([REQUEST_PREFIX, self._unsent.pop(0)])
 
     def _handle_frame(self, _connection: Connection, frame: bytearray) -> None:
-        kind, content = bytes([frame.pop()]), self._content + frame if self._content else frame
-        self._content = content if kind == _CONTINUED else bytearray()
-        if kind == _COMPLETE:
-            self._replies.popleft().set_result(content)
-        elif kind == _FAILED:
-            self._replies.popleft().set_exception(ConnectionError(content.decode()))
+        self._parts.append(memoryview(frame)[:-1])
+        if frame.endswith(_CONTINUED):
+            return
+        parts, self._parts = self._parts, []
+        if frame.endswith(_COMPLETE):
+            self._replies.popleft().set_result(parts[0] if len(parts) == 1 else b"".join(parts))
+        else:
+            self._replies.popleft().set_exception(ConnectionError(frame[:-1].decode()))
 
 
 class ValueClient:
@@ -118,7 +121,7 @@ class ValueClient:
             while self._links:
                 self._links.popitem()[1].close("the attempt has ended")
 
-    def read_values(self, attempt: int, address: str, operator_index: int, field_name: str, rows: Rows) -> bytearray:
+    def read_values(self, attempt: int, address: str, operator_index: int, field_name: str, rows: Rows) -> Buffer:
         """Any thread but the I/O thread may call it."""
         request = self._request_values(attempt, address, _Request(operator_index, field_name, rows.tobytes()))
         try:
@@ -126,7 +129,7 @@ class ValueClient:
         except ConnectionError as error:
             raise LenderError(address, str(error)) from None
 
-    async def _request_values(self, attempt: int, address: str, request: _Request) -> bytearray:
+    async def _request_values(self, attempt: int, address: str, request: _Request) -> Buffer:
         if attempt < self._attempt:
             raise ConnectionError("the attempt has ended")
         if address not in self._links or self._links[address].is_closed:
