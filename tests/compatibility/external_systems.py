@@ -17,6 +17,7 @@ from tests.support.services import run_sql
 KEY_COUNT = 20
 PARTITION_COUNT = 4
 STORED_TOPIC_ID = b"stored-topic-id."
+STORED_TIME_MS = 1_700_000_000_000  # A stored position has the timestamp of its last message.
 
 
 class TopicIdProxy(TcpProxy):
@@ -45,7 +46,7 @@ class ExternalSystems:
 
     def produce_messages(self, numbers):
         for partition in range(PARTITION_COUNT):
-            self._broker.produce_values(partition, encode_events(numbers, partition))
+            self._broker.produce_values(partition, encode_events(numbers, partition), timestamp_ms=STORED_TIME_MS)
 
     def read_lines(self):
         lines = (line for path in self._directory.glob("lines/*.jsonl") for line in path.read_text().splitlines())

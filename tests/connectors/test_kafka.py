@@ -39,10 +39,10 @@ class MockBroker:
     def recreate_topic(self):
         assert self.call_mock("topic_delete", b"events") == self.call_mock("topic_create", b"events", 4, 3) == 0
 
-    def produce_values(self, partition, values, key=None):
+    def produce_values(self, partition, values, key=None, timestamp_ms=0):
         producer = Producer({"bootstrap.servers": self.servers, "log_level": 3})
         for value in values:
-            producer.produce("events", value, key, partition)
+            producer.produce("events", value, key, partition, timestamp=timestamp_ms)
         assert producer.flush(30) == 0
 
     def close(self):
