@@ -1,6 +1,15 @@
+from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.report_merging import ReportMerger
 from streamscale.graph.watermark import Watermark
-from streamscale.protocol.worker import DueRange, EpochDone, EpochWatermark, KeyGroupLoad, OriginReport, SourceTime
+from streamscale.protocol.worker import (
+    DueRange,
+    EpochDone,
+    EpochWatermark,
+    KeyGroupLoad,
+    OriginReport,
+    SourceTime,
+    StartEpoch,
+)
 
 
 def build_report(*values):
@@ -48,7 +57,7 @@ def test_every_field_is_merged():
     expected, empty = build_report(2, 3), EpochDone(0, 0)
     assert ReportMerger().merge_reports({0: build_report(2), 1: EpochDone(1, 1), 2: build_report(3)}) == expected
     unset_fields = [name for name in EpochDone.__struct_fields__ if getattr(expected, name) == getattr(empty, name)]
-    assert unset_fields == ["pending_segments", "pending_outputs"]
+    assert unset_fields == ["pending_segments", "pending_outputs", "work_samples"]
 
 
 def test_work_is_that_of_the_worker_with_the_most_sustained_work():
@@ -73,3 +82,12 @@ def test_typical_work_is_the_median_unless_a_sender_keeps_having_far_more():
     assert {merge_work(0.1, 0.3, 0.1) for _ in range(20)} == {0.1}
     assert merge_work(0.1, 0.8, 0.1) == 0.1
     assert [merge_work(0.1, 0.8, 0.1) for _ in range(10)][-1] == 0.2
+
+
+def test_work_samples_of_any_epoch_go_with_the_agents_next_report():
+    collector = EpochReportCollector()
+    for epoch in (1, 2):
+        collector.expect_reports(StartEpoch(1, epoch, 1, False), [0, 1])
+    reports = [(0, 1, b"a"), (0, 2, b"b"), (1, 1, b"c"), (1, 2, b"d")]
+    events = [collector.add_report(slot, EpochDone(1, epoch, work_samples=samples)) for slot, epoch, samples in reports]
+    assert [each.event.work_samples for sent in events for each in sent] == [b"abc", b"d"]
