@@ -26,6 +26,7 @@ class SubtaskLoad(msgspec.Struct, frozen=True, array_like=True):
 
     cpu: float = 0.0
     state_bytes: int = 0
+    worker_memory_bytes: int = 0  # of each worker of the job; 0 if it is unknown
 
 
 class RescaleRecord(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -197,6 +197,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     state_bytes: dict[str, int] = {}  # by forward group; known even while the job does not run
     # By forward group, while the job awaits a placement: the sizes of select_large_key_groups.
     large_key_group_bytes: dict[str, list[int]] = {}
+    worker_memory_bytes: int = 0  # what each worker should reserve; 0 until this coordinator has a measurement
     committed_epoch: int = 0
     last_commit_time_s: float | None = None
     freshness_s: float | None = None  # estimated age of the oldest source event that no commit covers

@@ -333,6 +333,7 @@ class MetricsReport(Message):
     generation: int
     operators: dict[str, OperatorMetrics]
     work: list[GroupWork] = []
+    worker_memory_bytes: int = 0  # set by the agent: what each of the job's workers on the node should reserve
 
 
 class Progress(Message):
@@ -392,6 +393,7 @@ class Failed(Message):
     is_node_fault: bool = False  # the worker was stopped from outside
     is_exhausted: bool = False  # of memory or time, which smaller epochs may prevent
     is_user_space_kill: bool = False  # a process other than the agent killed the worker; the OOM killer did not
+    worker_memory_bytes: int = 0  # as in MetricsReport, if the worker has exited
 
 
 WorkerEvent = (

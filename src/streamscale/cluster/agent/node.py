@@ -12,7 +12,7 @@ from streamscale.cluster.agent.deleted_files import DeletedFileHolder
 from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.metrics import MetricsMerger
-from streamscale.cluster.agent.reservations import WorkerAccount, sum_reservations
+from streamscale.cluster.agent.reservations import WorkerAccount, compute_worker_memory_bytes, sum_reservations
 from streamscale.cluster.agent.store_monitor import StoreMonitor
 from streamscale.cluster.agent.worker_process import WorkerProcess
 from streamscale.cluster.node_protocol import (
@@ -224,6 +224,7 @@ class Node:
                 is_node_fault=worker_exit.is_node_fault,
                 is_exhausted=worker_exit.is_exhausted,
                 is_user_space_kill=worker_exit.is_user_space_kill,
+                worker_memory_bytes=self._compute_worker_memory_bytes(job),
             )
             logger.warning("worker failed", job=job.name, reason=failure.reason)
             self._send_event(RelayedEvent(job.name, worker.slot_index, failure))
@@ -253,7 +254,12 @@ class Node:
     def _send_due_metrics(self, job: _Job) -> None:
         now_s = asyncio.get_running_loop().time()
         for report in job.metrics.take_reports(now_s) if job.metrics.is_due(now_s) else ():
+            report.worker_memory_bytes = self._compute_worker_memory_bytes(job)
             self._send_event(RelayedEvent(job.name, ALL_SLOTS, report))
+
+    def _compute_worker_memory_bytes(self, job: _Job) -> int:
+        accounts = [worker.account for worker in job.workers.values()]
+        return compute_worker_memory_bytes(accounts, self._capacity.memory_bytes)
 
     def _send_event(self, relayed: RelayedEvent) -> None:
         if (job := self._jobs.get(relayed.job)) is None:

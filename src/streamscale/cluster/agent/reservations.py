@@ -1,9 +1,14 @@
 """Accounts for what the node's workers have reserved and use. No I/O."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from streamscale.protocol.worker import MetricsReport
 from streamscale.scheduler.admission import Reservation
+
+# What a worker takes besides WorkerAccount.memory_bytes: its copies of the fork server's pages, and page tables.
+_BASE_MEMORY_BYTES = 17 << 20
+# It covers growth, and the part of a node's memory at which the agent starts to kill workers.
+_MEMORY_MARGIN_FACTOR = 1.25
 
 
 class WorkerAccount:
@@ -11,7 +16,7 @@ class WorkerAccount:
 
     def __init__(self) -> None:
         self.reservation = Reservation()
-        self.memory_bytes = 0
+        self.memory_bytes = 0  # beyond that of the fork server
         self._state_bytes = 0
         self._busy_fraction = 0.0
         self._reported_deployment = (0, 0)
@@ -39,6 +44,12 @@ class WorkerAccount:
             max(reserved.memory_bytes, self.memory_bytes),
             max(reserved.disk_bytes, self._state_bytes),
         )
+
+
+def compute_worker_memory_bytes(accounts: Collection[WorkerAccount], node_memory_bytes: int) -> int:
+    """Return the reservation for each of one job's workers on a node. Together they always fit an empty node."""
+    used_bytes = sum([_BASE_MEMORY_BYTES + account.memory_bytes for account in accounts])
+    return min(int(used_bytes * _MEMORY_MARGIN_FACTOR), node_memory_bytes) // len(accounts)
 
 
 def sum_reservations(reservations: Iterable[Reservation]) -> Reservation:

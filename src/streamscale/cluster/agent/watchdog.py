@@ -79,7 +79,7 @@ async def _check_memory(workers: dict[int, Worker], fork_server_pid: int, memory
     # That sum counts the pages shared with the fork server once per worker. The exact one is slower to read.
     sizes = await asyncio.to_thread(lambda: {pid: _read_proportional_bytes(pid) for pid in sizes})
     if sum(sizes.values()) > limit_bytes:
-        pid = max(workers, key=lambda pid: sizes[pid] - workers[pid].account.reservation.memory_bytes)
+        pid = max(workers, key=sizes.__getitem__)
         workers[pid].process.kill(
             f"exhausted the node's memory: it used {sizes[pid] >> 20} of {memory_bytes >> 20} MiB", dumps_traceback=True
         )

@@ -244,7 +244,8 @@ class AutoscalingDriver:
             reason = f"Subtasks were lost with {', '.join(job.summary.lost_nodes)}."
         entry = describe_request(now_s, reason, job.parallelism, parallelism, self.explain_job(job.name))
         loads = {
-            name: SubtaskLoad(action.subtask_loads[name], group.subtask_bytes) for name, group in action.demand.items()
+            name: SubtaskLoad(action.subtask_loads[name], group.subtask_bytes, group.worker_memory_bytes)
+            for name, group in action.demand.items()
         }
         request = RescaleRequest(
             rescale_id=entry.entry_id,

@@ -41,6 +41,7 @@ class SummaryHeader(msgspec.Struct, gc=False):
     attempt: int
     generation: int
     reason: str = ""
+    worker_memory_bytes: int = 0
     freshness_s: float | None = None
     lost_nodes: tuple[str, ...] = ()
     failed_nodes: tuple[str, ...] = ()
@@ -237,6 +238,7 @@ class TrackedJob:
             state_bytes=summary.state_bytes,
             large_key_group_bytes=summary.large_key_group_bytes,
             version=self.record.version,
+            worker_memory_bytes=summary.worker_memory_bytes,
         )
 
     def get_cached_status(self, now_s: float) -> JobStatus | None:
@@ -320,5 +322,6 @@ def _get_control_fields(summary: JobSummary) -> tuple[object, ...]:
         bool(summary.placement),
         summary.lost_nodes,
         summary.failed_nodes,
+        summary.worker_memory_bytes,
         summary.last_rescale and (summary.last_rescale.rescale_id, summary.last_rescale.outcome),
     )

@@ -292,6 +292,8 @@ class JobMachine:
     def _handle_failure(self, slot: Slot, failure: protocol.Failed, now_s: float) -> None:
         had_attempt, was_placing = isinstance(self.state, WithAttempt), isinstance(self.state, Placing)
         self.context.timer_waits.record_failure()
+        self.context.measurements.memory.add_measurement(slot.node_id, failure.worker_memory_bytes)
+        self.context.measurements.memory.update_reservation(self._get_node_ids(), now_s)
         if self._handle_lost_workers({slot}, failure.reason, now_s) or was_placing:
             self._retries.record_failure(failure.reason, failure.is_persistent, now_s)
             is_external_kill = not (failure.is_persistent or failure.unreachable_address or failure.is_node_fault)

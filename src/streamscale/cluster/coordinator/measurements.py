@@ -11,6 +11,7 @@ from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics, merge_op
 from streamscale.autoscaler.samples import subtract_counters
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.coordinator.rescaling.key_group_loads import KeyGroupLoadEstimate
+from streamscale.cluster.coordinator.worker_memory import WorkerMemory
 from streamscale.graph.assignment import Slot
 from streamscale.graph.balancing import KeyGroupStats
 from streamscale.graph.fitting import count_subtasks_for_key_groups
@@ -32,6 +33,7 @@ class JobMeasurements:
         self.state_bytes = state_bytes  # by forward group; replaced, never modified
         self.busy_slots: dict[str, float] = {}  # by forward group, as of the latest sample_loads call
         self.last_commit_time_s = last_commit_time_s
+        self.memory = WorkerMemory()
         self._new_report_times_s: dict[Slot, float] = {}  # oldest first
         self.store_bytes_per_s: float | None = None  # of the latest prefetch from the checkpoint store
         self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
@@ -51,6 +53,7 @@ class JobMeasurements:
 
     def add_metrics(self, slot: Slot, report: MetricsReport, now_s: float) -> None:
         self._reports[slot] = (now_s, report)
+        self.memory.add_measurement(slot.node_id, report.worker_memory_bytes)
         self._new_report_times_s.pop(slot, None)
         self._new_report_times_s[slot] = now_s
 
@@ -188,7 +191,9 @@ class JobMeasurements:
                 busy_fractions[group] += interval.busy_s / (interval.duration_s * new.subtask_count)
         self.busy_slots |= {group: fraction * parallelism[group] for group, fraction in busy_fractions.items()}
         return {
-            group: SubtaskLoad(busy_fraction, self.state_bytes.get(group, 0) // parallelism[group])
+            group: SubtaskLoad(
+                busy_fraction, self.state_bytes.get(group, 0) // parallelism[group], self.memory.reserved_bytes
+            )
             for group, busy_fraction in busy_fractions.items()
         }
 

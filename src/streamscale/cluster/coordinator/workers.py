@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Mapping
 
+from msgspec.structs import replace
+
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.cluster.coordinator.instructions import Instructions
@@ -37,8 +39,15 @@ def compute_reservations(assignment: Assignment, loads: Mapping[str, SubtaskLoad
             node = reservations.setdefault(slot.node_id, {})
             held = node.get(slot.index, Reservation())
             cpu = min(1.0, held.cpu + share * load.cpu)
-            node[slot.index] = Reservation(cpu, WORKER_MEMORY_BYTES, held.disk_bytes + int(share * load.state_bytes))
+            memory_bytes = max(held.memory_bytes, load.worker_memory_bytes or WORKER_MEMORY_BYTES)
+            node[slot.index] = Reservation(cpu, memory_bytes, held.disk_bytes + int(share * load.state_bytes))
     return reservations
+
+
+def _limit_memory(node: dict[int, Reservation]) -> dict[int, Reservation]:
+    return {
+        index: replace(each, memory_bytes=min(each.memory_bytes, WORKER_MEMORY_BYTES)) for index, each in node.items()
+    }
 
 
 def group_by_node(slots: Iterable[Slot]) -> Recipients:
@@ -75,6 +84,9 @@ class WorkerSet:
     ) -> None:
         """Set the workers of the nodes in reservations, and leave other nodes as they are."""
         self._request_id += 1
+        if allow_cpu_overcommit:
+            # A job whose workers grew before they failed must still be able to retry where it ran.
+            reservations = {node_id: _limit_memory(node) for node_id, node in reservations.items()}
         self.unanswered_nodes, self.refusals, self.deployed_attempts = set(reservations), {}, {}
         self.reservations = self.reservations | reservations
         outline = build_graph_outline(record.graph)

@@ -26,6 +26,7 @@ class ReservationUpdater:
         metrics = context.measurements.merge_metrics(context.attempt, assignment.generation, now_s)
         if metrics is None or not attempt.is_ready_for_rescale():
             return
+        context.measurements.memory.update_reservation(attempt.get_node_ids(), now_s)
         loads = context.measurements.sample_loads(metrics, context.record.graph, assignment.get_parallelism())
         if any(_exceeds_load_tolerance(load, context.loads.get(group, SubtaskLoad())) for group, load in loads.items()):
             context.update_loads(loads)
@@ -33,5 +34,7 @@ class ReservationUpdater:
 
 
 def _exceeds_load_tolerance(first: SubtaskLoad, second: SubtaskLoad) -> bool:
+    if first.worker_memory_bytes != second.worker_memory_bytes:
+        return True
     is_cpu_close = math.isclose(first.cpu, second.cpu, rel_tol=0.1, abs_tol=0.005)
     return not is_cpu_close or not math.isclose(first.state_bytes, second.state_bytes, rel_tol=0.02, abs_tol=1 << 20)

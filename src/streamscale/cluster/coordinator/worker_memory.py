@@ -1,0 +1,33 @@
+"""Decides how much memory each worker of a job reserves, from what its agents measure. No I/O."""
+
+from collections.abc import Collection
+
+# A peak tends to recur, and a new process needs time to reach the size of its predecessor.
+_PEAK_HALF_LIFE_S = 600.0
+# Smaller changes are not worth a new plan. The agents' figures have a larger margin.
+_MAX_GROWTH_FACTOR = 1.08
+_MIN_SHRINK_FACTOR = 0.85
+
+
+class WorkerMemory:
+    """One per job. It outlives attempts, since a worker that was killed for its size will reach it again."""
+
+    def __init__(self) -> None:
+        self.reserved_bytes = 0  # 0 until the first measurement
+        self._node_sizes: dict[str, int] = {}  # by node ID: the latest worker_memory_bytes
+        self._peak_bytes = self._updated_at_s = 0.0
+
+    def add_measurement(self, node_id: str, worker_memory_bytes: int) -> None:
+        if worker_memory_bytes:
+            self._node_sizes[node_id] = worker_memory_bytes
+
+    def update_reservation(self, node_ids: Collection[str], now_s: float) -> None:
+        """Follow the mean of node_ids, so that one large worker does not multiply the memory of a wide job."""
+        self._node_sizes = {node_id: size for node_id, size in self._node_sizes.items() if node_id in node_ids}
+        if not self._node_sizes:
+            return
+        decayed_bytes = self._peak_bytes * 0.5 ** (max(0.0, now_s - self._updated_at_s) / _PEAK_HALF_LIFE_S)
+        self._peak_bytes = max(decayed_bytes, sum(self._node_sizes.values()) / len(self._node_sizes))
+        self._updated_at_s = now_s
+        if not _MIN_SHRINK_FACTOR * self.reserved_bytes <= self._peak_bytes <= _MAX_GROWTH_FACTOR * self.reserved_bytes:
+            self.reserved_bytes = int(self._peak_bytes)
