@@ -57,7 +57,12 @@ def add_parser(subparsers: Subparsers) -> None:
         metavar="SLOTS",
         help="what the job would hold without autoscaling, for the saving; initially 0, which uses its peak demand",
     )
-    parser.add_argument("--checkpoint-interval-s", type=parse_number, metavar="SECONDS", help="initially 1")
+    parser.add_argument(
+        "--checkpoint-interval-s",
+        type=lambda text: text if text == "auto" else parse_number(text),
+        metavar="SECONDS",
+        help="initially auto: 1, or up to 3 for a small job in a fleet",
+    )
     parser.add_argument(
         "--output-retention-s",
         type=parse_number,

@@ -176,7 +176,7 @@ class PeerStatus(msgspec.Struct):
 
 
 class SummaryBatch(msgspec.Struct):
-    """Each job appears once a second, and at once when its state or its rescale's phase changes.
+    """Each job appears once a second or per long epoch, and at once when its state or its rescale's phase changes.
 
     A fenced coordinator may still report a job for a moment: keep the summary with the highest attempt.
     """

@@ -27,6 +27,7 @@ SHARD_PREFIX = "shards/"  # ShardLease, under the coordinator's lease
 PROGRAM_PREFIX = "programs"  # in the checkpoint store
 RECORD_FORMAT_VERSION = 1
 MAX_JOBS_PER_SHARD = 250
+DEFAULT_CHECKPOINT_INTERVAL_S = 1.0
 # A job with at least this many key groups or initial subtasks gets a shard of its own.
 LARGE_JOB_KEY_GROUP_COUNT = 4096
 LARGE_JOB_SUBTASK_COUNT = 100
@@ -122,7 +123,8 @@ class JobRecord(msgspec.Struct, frozen=True):
     program: ProgramRef
     shard: str  # from choose_shard; never changes
     desired_state: Literal["running", "cancelled", "deleted"] = "running"
-    checkpoint_interval_s: float = 1.0
+    checkpoint_interval_s: float = DEFAULT_CHECKPOINT_INTERVAL_S
+    is_interval_chosen: bool = False  # by the user; see has_fixed_interval
     retention_s: float | None = None  # committed output is deleted at this age; None keeps it
     variables: dict[str, str] = {}
     settings: JobSettings = msgspec.field(default_factory=JobSettings)
@@ -147,6 +149,11 @@ class JobRecord(msgspec.Struct, frozen=True):
     submitted_bounds: Bounds = {}  # the bounds in the job's code, which settings.bounds overrides
     initial_demand: JobDemand | None = None
     manual_parallelism: dict[str, int] | None = None  # by forward group, until a RescaleRequest carries it
+
+    @property
+    def has_fixed_interval(self) -> bool:
+        """False if a small job may commit less often. Records of release 0.5 lack is_interval_chosen."""
+        return self.is_interval_chosen or self.checkpoint_interval_s != DEFAULT_CHECKPOINT_INTERVAL_S
 
 
 class NodeRecord(msgspec.Struct, frozen=True):

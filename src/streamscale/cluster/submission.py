@@ -1,6 +1,6 @@
 """The body of a job submission. It imports NumPy, which the other API types, and so `status`, do without."""
 
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -20,7 +20,7 @@ class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     program: JobProgram
     settings: JobSettings | None = None
     settings_patch: dict[str, Any] = {}  # a JSON merge patch, applied to settings or to the existing ones
-    checkpoint_interval_s: float | None = None
+    checkpoint_interval_s: float | Literal["auto"] | None = None
     rescale_mode: RescaleMode | None = None
     output_retention_s: float | None = None  # 0 keeps committed output forever, which is the default
     variables: dict[str, str] | None = None

@@ -141,6 +141,13 @@ class StartEpoch(Message):
     # Directly after a checkpoint epoch. At the switch it precedes the handovers, so its workers are the old ones.
     shift: Shift = {}
     continued_loans: Shift = {}  # at the switch: all loans of the new generation
+    spacing_s: float = 0.0  # until the next epoch or poll, if they are far apart. A MetricsReport then follows each.
+
+
+class PollSources(Message):
+    """Takes the place of an idle job's epoch. Its only worker replies SourcesPolled."""
+
+    spacing_s: float  # as in StartEpoch
 
 
 class Commit(Message):
@@ -189,7 +196,7 @@ class SetVariables(Message):
     variables: dict[str, str]
 
 
-WorkerCommand = Deploy | StartEpoch | Commit | Prefetch | CancelPrefetch | SetVariables
+WorkerCommand = Deploy | StartEpoch | PollSources | Commit | Prefetch | CancelPrefetch | SetVariables
 
 
 class KeyGroupLoad(msgspec.Struct, array_like=True):
@@ -284,6 +291,10 @@ class SourceBacklog(Message):
     max_unread_count: int = 0
 
 
+class SourcesPolled(Message):
+    needs_epoch: bool = False  # a source has input or has changed, or a sink has work
+
+
 class DeployRequest(Message):
     """The worker lacks the base of Deploy.delta. The attempt's other messages wait for a Deploy without one."""
 
@@ -328,7 +339,7 @@ class CheckpointRequest(Message):
 
 
 class MetricsReport(Message):
-    """Sent every second."""
+    """Sent every second, or as StartEpoch.spacing_s says."""
 
     generation: int
     operators: dict[str, OperatorMetrics]
@@ -399,6 +410,7 @@ class Failed(Message):
 WorkerEvent = (
     EpochDone
     | SourceBacklog
+    | SourcesPolled
     | DeployRequest
     | RestoreProgress
     | Prefetched

@@ -12,6 +12,7 @@ from streamscale.autoscaler.settings import JobSettings, get_group_bounds, valid
 from streamscale.checkpoint.manifest import Bounds
 from streamscale.cluster.controller.saving import MAX_STATIC_SLOTS
 from streamscale.cluster.records import (
+    DEFAULT_CHECKPOINT_INTERVAL_S,
     CodeVersion,
     JobRecord,
     JobSummary,
@@ -58,9 +59,12 @@ def satisfies_bounds(graph: JobGraph, parallelism: Parallelism) -> bool:
 def apply_options(record: JobRecord, request: SubmitRequest) -> JobRecord:
     """Return record with the options of a submission."""
     _validate_options(request)
+    if request.checkpoint_interval_s == "auto":
+        record = replace(record, checkpoint_interval_s=DEFAULT_CHECKPOINT_INTERVAL_S, is_interval_chosen=False)
+    elif request.checkpoint_interval_s is not None:
+        record = replace(record, checkpoint_interval_s=request.checkpoint_interval_s, is_interval_chosen=True)
     return replace(
         record,
-        checkpoint_interval_s=request.checkpoint_interval_s or record.checkpoint_interval_s,
         retention_s=record.retention_s if request.output_retention_s is None else request.output_retention_s or None,
         variables=record.variables if request.variables is None else request.variables,
         settings=patch_settings(request.settings or record.settings, request.settings_patch, request.graph),
@@ -210,7 +214,7 @@ def _merge_patch(target: object, patch: object) -> object:
 
 def _validate_options(request: SubmitRequest) -> None:
     interval_s, (lower_s, upper_s) = request.checkpoint_interval_s, CHECKPOINT_INTERVAL_RANGE_S
-    if interval_s is not None and not lower_s <= interval_s <= upper_s:
+    if isinstance(interval_s, float | int) and not lower_s <= interval_s <= upper_s:
         raise InvalidInputError(f"checkpoint_interval_s is {interval_s}; expected {lower_s:g} to {upper_s:g}")
     if (request.output_retention_s or 0) < 0:
         raise InvalidInputError(f"output_retention_s is {request.output_retention_s}; expected >= 0")

@@ -24,8 +24,6 @@ from streamscale.scheduler.demand import JobDemand
 
 # A job whose coordinator has been silent for this long has an unknown state.
 SUMMARY_TIMEOUT_S = 6.0
-# Summaries are sent once a second. After this long, no commit is assumed to have followed the latest one.
-LATE_SUMMARY_S = 2.0
 # How long a cleared request still counts as in flight, unless a summary shows a new generation.
 OUTCOME_TIMEOUT_S = 1.5
 # Workers report once a second, so the first metrics of an attempt or a generation are normally incomplete.
@@ -243,7 +241,7 @@ class TrackedJob:
 
     def get_cached_status(self, now_s: float) -> JobStatus | None:
         """Return the last result of build_status, with the latest freshness, if the job has run unchanged since."""
-        is_recent = now_s - self._summary_received_at_s <= LATE_SUMMARY_S
+        is_recent = now_s - self._summary_received_at_s <= SUMMARY_TIMEOUT_S
         return self._add_summary_age(self._running_status, now_s) if self._running_status and is_recent else None
 
     def build_status(self, reserved_slots: float, pending_reason: str, now_s: float) -> JobStatus:

@@ -12,6 +12,7 @@ from streamscale.checkpoint.receipts import select_unpublished
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.epochs import attempt_phases as phases
 from streamscale.cluster.coordinator.epochs.acknowledgements import CheckpointDraft, EpochTracker
+from streamscale.cluster.coordinator.epochs.long_epochs import MAX_POLLING_S, LongEpochSchedule
 from streamscale.cluster.coordinator.epochs.publication import (
     PublicationQueue,
     distribute_parts,
@@ -22,7 +23,15 @@ from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from streamscale.cluster.coordinator.workers import compute_reservations, group_by_node
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.shifts import Shift
-from streamscale.protocol.worker import CancelPrefetch, Commit, EpochDone, PartPublished, SourceBacklog, StartEpoch
+from streamscale.protocol.worker import (
+    CancelPrefetch,
+    Commit,
+    EpochDone,
+    PartPublished,
+    PollSources,
+    SourceBacklog,
+    StartEpoch,
+)
 
 STALL_REPORT_DELAY_S = 10.0
 # An urgent shift gets an early checkpoint, at most this often and unless so many wait for a slow store.
@@ -46,6 +55,7 @@ class Attempt:
         self.last_checkpoint_epoch = committed.epoch  # the latest that was started
         self.load_report_epoch = 0  # the latest whose key group loads and sizes have arrived
         self.phase: phases.Phase = phases.Steady()
+        self.long_epochs = LongEpochSchedule()
         self._stall_reasons: dict[Slot, str] = {}
         self._context = context
         self._publications = PublicationQueue(committed.receipts)
@@ -143,9 +153,25 @@ class Attempt:
 
     def start_epochs(self, now_s: float) -> float:
         """Start the epochs that are due. Return when the next is due, or infinity if that depends on an event."""
+        context, schedule = self._context, self.long_epochs
+        is_steady = len(self.slots) == 1 and self.is_ready_for_rescale() and not self._is_urgent()
+        is_steady = is_steady and not (self._stall_reasons or context.pacer.is_backlogged)
+        busy_slots = sum(context.measurements.busy_slots.values())
+        schedule.update_period(context.record, busy_slots, context.nodes.count_hosted_jobs(), is_steady)
         while (start_s := self._get_next_start_s()) <= now_s:
-            self._start_epoch(now_s)
+            if schedule.can_poll(now_s, self._is_settled()):
+                schedule.start_poll(now_s)
+                context.workers.broadcast_command(self._recipients, PollSources(context.attempt, schedule.spacing_s))
+            else:
+                self._start_epoch(now_s)
         return start_s
+
+    def handle_sources_polled(self, needs_epoch: bool, now_s: float) -> None:
+        if (covered_until_s := self.long_epochs.finish_poll(needs_epoch)) is not None:
+            draft = CheckpointDraft(self.durable_epoch, cut_time_s=covered_until_s)
+            self._context.freshness.record_checkpoint(draft, is_first_of_attempt=False)
+            self._context.measurements.record_checkpoint(now_s)
+            self.epochs.record_progress(now_s)
 
     def handle_deploy_request(self, slot: Slot) -> None:
         if self._deployer:
@@ -163,6 +189,8 @@ class Attempt:
         if epoch is None or (total := epoch.total) is None:
             return
         context.measurements.add_processed_records(epoch.start, total)
+        if total.epoch == self.epochs.started_epoch and len(self.slots) == 1:
+            self.long_epochs.record_epoch(epoch, total, context.record)
         # After a switch has started, old owners may already report the key groups that they gave up as empty.
         if epoch.start.generation == self.assignment.generation:
             # The first epoch's work includes loading state, so it says nothing about the cost of records.
@@ -269,8 +297,17 @@ class Attempt:
             or not pacer.can_admit_epoch(running_count, self._uncommitted_checkpoint_count)
         ):
             return math.inf
-        is_urgent = self._needs_checkpoint() or self._loads_due_s == -math.inf
-        return -math.inf if is_urgent else pacer.get_next_start_s(running_count)
+        if self._is_urgent():
+            return -math.inf
+        return self.long_epochs.get_next_start_s(pacer.get_next_start_s(running_count), self._is_settled())
+
+    def _is_urgent(self) -> bool:
+        return self._needs_checkpoint() or self._loads_due_s == -math.inf
+
+    def _is_settled(self) -> bool:
+        """Return whether the log has everything that the job has done."""
+        is_logged = self._publications.published_epoch <= self._logged_published_epoch
+        return self.durable_epoch == self.epochs.started_epoch and is_logged and not self._publications
 
     def _needs_checkpoint(self) -> bool:
         is_first_epoch = self.epochs.started_epoch == self.restored_epoch
@@ -302,6 +339,8 @@ class Attempt:
         record_limits = context.pacer.get_record_limits(epoch) | suspended_limits
         undurable_count = self.epochs.processed_epoch - self.durable_epoch
         is_checkpoint = context.pacer.start_epoch(now_s, undurable_count) or self._needs_checkpoint()
+        is_checkpoint |= self.long_epochs.needs_checkpoint
+        self.long_epochs.start_epoch(now_s)
         if self._publications.needs_empty_checkpoint:
             record_limits, self._publications.needs_empty_checkpoint = dict.fromkeys(record_limits, 0), False
         previous_slots, handover_since_epoch = self.slots, 0
@@ -334,9 +373,10 @@ class Attempt:
             coordinator_time_ms=round(min(now_s, context.get_system_time_s()) * 1000),
             shift=shift,
             continued_loans=continued_loans,
+            spacing_s=self.long_epochs.spacing_s,
         )
         if start.reports_loads:
-            self._loads_due_s = now_s + LOAD_REPORT_INTERVAL_S
+            self._loads_due_s = now_s + (MAX_POLLING_S if start.spacing_s else LOAD_REPORT_INTERVAL_S)
         if is_checkpoint:
             self.last_checkpoint_epoch, self._last_checkpoint_s = epoch, now_s
             self._uncommitted_checkpoint_count += 1

@@ -152,6 +152,9 @@ class CoordinatorCore:
                 summaries.append(JobSummary(name, now_s, "stalled", UNKNOWN_ATTEMPT, 0, {}, reason))
         return summaries
 
+    def select_periodic_summaries(self, names: Iterable[str], now_s: float) -> list[str]:
+        return [name for name in names if name not in self.jobs or self.jobs[name].needs_periodic_summary(now_s)]
+
     def has_lagging_job(self, shard: str, now_s: float) -> bool:
         return any(self.jobs[name].is_lagging(now_s) for name in self.job_names[shard] if name in self.jobs)
 

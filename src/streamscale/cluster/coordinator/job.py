@@ -159,7 +159,8 @@ class JobMachine:
                 context.freshness.record_publication(state.attempt.get_oldest_unpublished_epoch())
                 self._record_checkpoint(state.attempt, draft, now_s)
             context.freshness.record_publication(state.attempt.get_oldest_unpublished_epoch())
-            if context.freshness.is_report_outdated(context.record.settings.freshness_target_s, now_s):
+            is_outdated = context.freshness.is_report_outdated(context.record.settings.freshness_target_s, now_s)
+            if is_outdated or (self._get_spacing_s() > 1 and context.freshness.has_unreported_progress()):
                 context.instructions.changed_jobs.add(context.name)
             self._check_progress(state.attempt, now_s)
         if context.record.desired_state != "running":
@@ -194,7 +195,17 @@ class JobMachine:
         context = self.context
         freshness_s = context.freshness.get_freshness_s(now_s)
         is_deployed = bool(context.deployment.assignment.placement)
-        return is_deployed and freshness_s > context.record.settings.freshness_target_s / 2
+        return is_deployed and freshness_s > max(
+            context.record.settings.freshness_target_s / 2, self._get_spacing_s() + 1
+        )
+
+    def needs_periodic_summary(self, now_s: float) -> bool:
+        """A job with long epochs is reported after each, and periodically only once the next one is overdue."""
+        spacing_s = self._get_spacing_s()
+        return spacing_s <= 1 or self.context.freshness.get_freshness_s(now_s) > spacing_s + 1
+
+    def _get_spacing_s(self) -> float:
+        return self.state.attempt.long_epochs.spacing_s if isinstance(self.state, Running) else 0.0
 
     def _is_current_attempt(self, attempt: int) -> bool:
         return attempt == self.context.attempt
@@ -246,6 +257,8 @@ class JobMachine:
                     self.state.prefetch.record_setup_progress(now_s)
             case protocol.SourceBacklog() as backlog, WithAttempt(attempt=attempt):
                 attempt.handle_backlog(slot.node_id, backlog)
+            case protocol.SourcesPolled(needs_epoch=needs_epoch), WithAttempt(attempt=attempt):
+                attempt.handle_sources_polled(needs_epoch, now_s)
             case protocol.DeployRequest(), WithAttempt(attempt=attempt):
                 attempt.handle_deploy_request(slot)
             case protocol.RestoreProgress() as progress, WithAttempt() if self._trace:

@@ -2,7 +2,6 @@
 
 import heapq
 import math
-from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -21,7 +20,7 @@ class _Node:
 class NodeTable:
     def __init__(self, now_s: float) -> None:
         self._nodes: dict[str, _Node] = {}
-        self._hosts: defaultdict[str, set[str]] = defaultdict(set)
+        self._hosts: dict[str, set[str]] = {}  # by job, without empty sets
         self._min_seen_disk_bytes = 0
         self.liveness = SilenceDetector(now_s)
         self.store_faults = StoreFaultDetector(self.liveness, self._nodes.__len__)
@@ -35,18 +34,16 @@ class NodeTable:
         self.update_status(node_id, status, now_s)
 
     def remove_node(self, node_id: str) -> None:
-        for job in self._nodes.pop(node_id).status.jobs:
-            self._hosts[job].discard(node_id)
+        self._remove_host(node_id, self._nodes.pop(node_id).status.jobs)
         self.liveness.remove_node(node_id)
         self.store_faults.remove_node(node_id)
 
     def update_status(self, node_id: str, status: NodeStatus, now_s: float) -> None:
         self.store_faults.record_status(node_id, status.store_error, now_s)
         node = self._nodes[node_id]
-        for job in node.status.jobs:
-            self._hosts[job].discard(node_id)
+        self._remove_host(node_id, node.status.jobs.keys() - status.jobs.keys())
         for job in status.jobs:
-            self._hosts[job].add(node_id)
+            self._hosts.setdefault(job, set()).add(node_id)
         node.status, node.resources = status, None
         disk_bytes = status.capacity.disk_bytes
         self._min_seen_disk_bytes = min(self._min_seen_disk_bytes or disk_bytes, disk_bytes)
@@ -58,7 +55,17 @@ class NodeTable:
 
     def get_hosts(self, job: str) -> set[str]:
         """Return the nodes that last reported workers of job."""
-        return self._hosts[job]
+        return self._hosts.get(job, set())
+
+    def count_hosted_jobs(self) -> int:
+        """Return the number of jobs with workers, of all coordinators."""
+        return len(self._hosts)
+
+    def _remove_host(self, node_id: str, jobs: Iterable[str]) -> None:
+        for job in self._hosts.keys() & jobs:
+            self._hosts[job].discard(node_id)
+            if not self._hosts[job]:
+                del self._hosts[job]
 
     def get_reserved_slots(self, node_id: str, job: str) -> float:
         hosted = self._nodes[node_id].status.jobs.get(job)

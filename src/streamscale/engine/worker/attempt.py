@@ -22,6 +22,7 @@ from streamscale.engine.worker.lookahead import list_blocked_operators
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.next_generation import NextGeneration
 from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.engine.worker.polls import has_new_input
 from streamscale.engine.worker.shifts import Shifter
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
@@ -183,6 +184,17 @@ class Attempt:
                 self.tasks.add_task(ProposeCutTask(index, epoch))
                 self.tasks.add_task(ConfirmCutTask(index, epoch))
             self.tasks.add_task(ProcessTask(index, epoch))
+
+    def poll_sources(self) -> bool:
+        """Return whether the next epoch would find anything to do."""
+        had_lost_output = self._publisher.lost_since_s < math.inf
+        self._publisher.verify_idle_sinks()
+        needs_epoch = had_lost_output or min(self._publisher.lost_since_s, self._publisher.due_time_s) < math.inf
+        for index, reader in self.readers.items():
+            self._environment.marker.set_operator(self._environment.graph.operators[index].name)
+            needs_epoch = needs_epoch or has_new_input(reader)
+        self._environment.marker.set_operator("")
+        return needs_epoch
 
     def apply_commit(self, command: Commit) -> None:
         self.committed_epoch = command.epoch

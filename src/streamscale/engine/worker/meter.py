@@ -1,5 +1,6 @@
 """A worker's metrics and key-group loads in one generation."""
 
+import math
 import time
 from collections import Counter, deque
 from collections.abc import Mapping
@@ -24,6 +25,7 @@ _RECENT_COUNT_DECAY = 0.95
 _MAX_SAMPLED_KEY_COUNT = 1024
 _MIN_HOT_KEY_BUSY_FRACTION = 0.2
 _MIN_LARGE_KEY_GROUP_RECORD_COUNT = 4  # fewer slow records share a key group by chance
+_MAX_CHARGE_INTERVAL_S = 5.0
 
 
 class Meter:
@@ -39,6 +41,7 @@ class Meter:
         self._recent_counts = {each.group: np.zeros(key_group_count) for each in plan.operators.values()}
         self.unreported_counts = {group: np.zeros(key_group_count) for group in self._recent_counts}
         self._sampled_keys: dict[str, Array] = {}
+        self._overhead_s, self._charged_at_s = 0.0, -math.inf  # as of the last charge_overhead call
 
     def count_keys(self, group: str, keys: Array, unreported_counts: Mapping[str, Array]) -> None:
         """Pass Epoch.unreported_counts: a queued epoch counts towards the load interval in which it started."""
@@ -56,13 +59,21 @@ class Meter:
     def end_load_interval(self, readers: Mapping[int, SourceReader]) -> None:
         """Count later epochs and arrivals towards the next report."""
         for index in self.counters.keys() & readers.keys():
+            readers[index].poll_end_offsets()
             self._measure_source(index, readers[index])
         self.unreported_counts = {group: np.zeros(self._key_group_count) for group in self._recent_counts}
+
+    def charge_overhead(self) -> None:
+        """Count the process's CPU time outside of tasks as the first operator's. It is a third of a small job's."""
+        now_s, overhead_s = time.monotonic(), time.process_time() - sum([each.cpu_s for each in self.counters.values()])
+        if now_s < self._charged_at_s + _MAX_CHARGE_INTERVAL_S:
+            next(iter(self.counters.values())).busy_s += max(0.0, overhead_s - self._overhead_s)
+        self._overhead_s, self._charged_at_s = overhead_s, now_s
 
     def build_metrics(
         self, readers: Mapping[int, SourceReader], stores: Mapping[int, StateStore]
     ) -> dict[str, OperatorMetrics]:
-        """Return a copy of the metrics of each operator that is not restoring state. Call it about once a second."""
+        """Return a copy of the metrics of each operator that is not restoring state. Poll the readers first."""
         now_s = time.monotonic()
         for index in self.counters.keys() & readers.keys():
             self._measure_source(index, readers[index])
@@ -132,7 +143,6 @@ class Meter:
 
     def _measure_source(self, index: int, reader: SourceReader) -> None:
         counters, group = self.counters[index], self._plans[index].group
-        reader.poll_end_offsets()
         for partition in reader.partitions:
             arrival_count = reader.take_arrivals(partition)
             self._arrivals[index] += arrival_count

@@ -25,10 +25,12 @@ from streamscale.protocol.worker import (
     EpochAbandoned,
     Failed,
     MetricsReport,
+    PollSources,
     Prefetch,
     Printed,
     Progress,
     SetVariables,
+    SourcesPolled,
     Stalled,
     StartEpoch,
     WorkerCommand,
@@ -39,6 +41,8 @@ Incoming = WorkerCommand | OperatorInput | StateCopy | MessagesLost
 _METRICS_INTERVAL_S = 1.0
 # An idle worker delays a report by up to this long, so that it wakes once for the report and the next epoch.
 _METRICS_SLACK_S = 0.1
+# With StartEpoch.spacing_s, the worker reports by itself once the next command is this late.
+_MAX_COMMAND_DELAY_S = 0.5
 
 
 class WorkerRuntime:
@@ -53,6 +57,7 @@ class WorkerRuntime:
         # From peers that got their Deploy first.
         self._early_messages: list[Incoming] = []
         self._metrics_due_s = math.inf
+        self._spacing_s = 0.0  # of the latest epoch or poll, until the report that follows it
         self._stall_reason = ""
 
     def handle_message(self, message: Incoming) -> None:
@@ -76,6 +81,8 @@ class WorkerRuntime:
             task_due_s = math.inf if self._attempt is None else self._attempt.run_next_task()
             if self._attempt and self._restore_monitor:
                 self._restore_monitor.report_progress()
+            if self._spacing_s and self._attempt and task_due_s > time.monotonic():
+                self._report_long_epoch(self._attempt)
             return min(self._metrics_due_s + _METRICS_SLACK_S, task_due_s)
         except EpochOverrun as overrun:
             self._environment.marker.set_operator("")
@@ -99,7 +106,11 @@ class WorkerRuntime:
                 attempt.received_copies.append(message)
             case StartEpoch():
                 attempt.start_epoch(message)
+                self._expect_report(message.spacing_s)
                 self._bases.add_generation(attempt.number, attempt.plan.assignment, attempt.plan.addresses)
+            case PollSources():
+                self._environment.emit(SourcesPolled(attempt.number, attempt.poll_sources()))
+                self._expect_report(message.spacing_s)
             case Commit():
                 attempt.apply_commit(message)
             case Prefetch():
@@ -147,7 +158,21 @@ class WorkerRuntime:
         if lines := take_printed_lines():
             self._environment.emit(Printed(self._attempt_number, lines))
 
-    def _report_progress(self) -> None:
+    def _expect_report(self, spacing_s: float) -> None:
+        self._spacing_s = spacing_s
+        if spacing_s:
+            self._metrics_due_s = time.monotonic() + _METRICS_INTERVAL_S
+        else:
+            self._metrics_due_s = min(self._metrics_due_s, time.monotonic() + _METRICS_INTERVAL_S)
+
+    def _report_long_epoch(self, attempt: Attempt) -> None:
+        """Report right after the work, so that the arrivals and the busy time cover the same records."""
+        self._metrics_due_s = 0.0
+        attempt.meter.charge_overhead()
+        self._report_progress(polls_sources=False)
+        self._metrics_due_s, self._spacing_s = time.monotonic() + self._spacing_s + _MAX_COMMAND_DELAY_S, 0.0
+
+    def _report_progress(self, polls_sources: bool = True) -> None:
         """Send the periodic reports that are due. The agent takes their absence for a hang."""
         now_s, attempt, environment = time.monotonic(), self._attempt, self._environment
         if now_s < self._metrics_due_s:
@@ -170,6 +195,8 @@ class WorkerRuntime:
             environment.marker.write_name(operator)
             return
         generation = attempt.plan.assignment.generation
+        for index in attempt.readers.keys() & attempt.plan.operators.keys() if polls_sources else ():
+            attempt.readers[index].poll_end_offsets()
         metrics = attempt.meter.build_metrics(attempt.readers, environment.stores)
         environment.emit(MetricsReport(attempt.number, generation, metrics, attempt.meter.build_work(environment.slot)))
         if (stall_reason := attempt.get_stall_reason()) != self._stall_reason:

@@ -40,11 +40,13 @@ class FreshnessTracker:
             return max(self.get_freshness_s(now_s), now_s - self._latest_loss.until_s)
         return self.get_freshness_s(now_s)
 
+    def has_unreported_progress(self) -> bool:
+        return self._reported_until_s < self.covered_until_s
+
     def is_report_outdated(self, target_s: float, now_s: float) -> bool:
         """Return whether the job has caught up so fast that the latest summary could wrongly exceed target_s."""
-        has_advanced = self._reported_until_s < self.covered_until_s
         is_near_target = now_s + _SUMMARY_INTERVAL_S - self._reported_until_s > target_s
-        return has_advanced and is_near_target and self.get_freshness_s(now_s) <= target_s
+        return self.has_unreported_progress() and is_near_target and self.get_freshness_s(now_s) <= target_s
 
     def record_checkpoint(self, draft: CheckpointDraft, is_first_of_attempt: bool) -> None:
         """Add a durable checkpoint. It counts once record_publication shows that its output is published."""

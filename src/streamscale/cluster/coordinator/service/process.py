@@ -267,4 +267,5 @@ class _Service:
                 self._store_monitor.run_tick(is_blocked=bool(self._core.job_names))
             self._send_status()
             shard_jobs = (self._core.job_names[shard] for shard in self._runners)
-            self._send_summaries([name for names in shard_jobs for name in names[tick % _TICKS_PER_S :: _TICKS_PER_S]])
+            names = (name for each in shard_jobs for name in each[tick % _TICKS_PER_S :: _TICKS_PER_S])
+            self._send_summaries(self._core.select_periodic_summaries(names, self._get_time_s()))
