@@ -30,6 +30,14 @@ def test_jobs_whose_workers_outgrow_a_node_get_more_nodes(node_fraction, expecte
     assert not cluster.errors
 
 
+def test_jobs_that_keep_being_killed_are_moved():
+    cluster = start_cluster(dict.fromkeys("ab", (1, 0.1)))
+    for view in list(cluster.views.values()):
+        cluster.set_view(view, is_running=False, is_failing=True, worker_memory_bytes=int(0.6 * CAPACITY.memory_bytes))
+    cluster.run_cycles(3 * STARTUP_S)
+    assert count_workers_by_node(cluster) == [1, 1]
+
+
 def test_one_job_spreads_its_large_workers():
     cluster = start_cluster({"job": (2, 1.5)})
     set_worker_memory(cluster, int(0.7 * CAPACITY.memory_bytes))

@@ -92,7 +92,7 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     best_price = min(map(price_second, candidates))
     changes = candidates if is_required else [each for each in candidates if price_second(each) < current_price]
     best = min(changes or candidates, key=price_candidate) if len(candidates) > 1 else candidates[0]
-    is_drain = move.cause == "drain" and cycle.is_draining(job)
+    is_drain = move.cause == "drain" and (cycle.is_draining(job) or bool(move.evicted_slots))
     is_blocked = not job.can_rescale(cycle.now_s, is_drain) or (job.lacks_metrics and not is_required)
     steps, must_wait = [best.weighted], (is_blocked and move.cause != "start") or not cycle.is_ready(best.weighted)
     is_urgent = job.is_urgent if move.cause == "policy" else unchanged.peak_load > job.saturation_limit

@@ -147,6 +147,7 @@ class StartEpoch(Message):
 class PollSources(Message):
     """Takes the place of an idle job's epoch. Its only worker replies SourcesPolled."""
 
+    poll_number: int
     spacing_s: float  # as in StartEpoch
 
 
@@ -292,6 +293,7 @@ class SourceBacklog(Message):
 
 
 class SourcesPolled(Message):
+    poll_number: int
     needs_epoch: bool = False  # a source has input or has changed, or a sink has work
 
 

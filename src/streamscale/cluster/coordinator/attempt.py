@@ -28,8 +28,8 @@ from streamscale.protocol.worker import (
     Commit,
     EpochDone,
     PartPublished,
-    PollSources,
     SourceBacklog,
+    SourcesPolled,
     StartEpoch,
 )
 
@@ -160,14 +160,13 @@ class Attempt:
         schedule.update_period(context.record, busy_slots, context.nodes.count_hosted_jobs(), is_steady)
         while (start_s := self._get_next_start_s()) <= now_s:
             if schedule.can_poll(now_s, self._is_settled()):
-                schedule.start_poll(now_s)
-                context.workers.broadcast_command(self._recipients, PollSources(context.attempt, schedule.spacing_s))
+                context.workers.broadcast_command(self._recipients, schedule.start_poll(context.attempt, now_s))
             else:
                 self._start_epoch(now_s)
         return start_s
 
-    def handle_sources_polled(self, needs_epoch: bool, now_s: float) -> None:
-        if (covered_until_s := self.long_epochs.finish_poll(needs_epoch)) is not None:
+    def handle_sources_polled(self, reply: SourcesPolled, now_s: float) -> None:
+        if (covered_until_s := self.long_epochs.finish_poll(reply)) is not None:
             draft = CheckpointDraft(self.durable_epoch, cut_time_s=covered_until_s)
             self._context.freshness.record_checkpoint(draft, is_first_of_attempt=False)
             self._context.measurements.record_checkpoint(now_s)

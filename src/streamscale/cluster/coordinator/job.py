@@ -257,8 +257,8 @@ class JobMachine:
                     self.state.prefetch.record_setup_progress(now_s)
             case protocol.SourceBacklog() as backlog, WithAttempt(attempt=attempt):
                 attempt.handle_backlog(slot.node_id, backlog)
-            case protocol.SourcesPolled(needs_epoch=needs_epoch), WithAttempt(attempt=attempt):
-                attempt.handle_sources_polled(needs_epoch, now_s)
+            case protocol.SourcesPolled() as polled, WithAttempt(attempt=attempt):
+                attempt.handle_sources_polled(polled, now_s)
             case protocol.DeployRequest(), WithAttempt(attempt=attempt):
                 attempt.handle_deploy_request(slot)
             case protocol.RestoreProgress() as progress, WithAttempt() if self._trace:

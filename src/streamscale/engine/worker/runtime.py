@@ -109,7 +109,7 @@ class WorkerRuntime:
                 self._expect_report(message.spacing_s)
                 self._bases.add_generation(attempt.number, attempt.plan.assignment, attempt.plan.addresses)
             case PollSources():
-                self._environment.emit(SourcesPolled(attempt.number, attempt.poll_sources()))
+                self._environment.emit(SourcesPolled(attempt.number, message.poll_number, attempt.poll_sources()))
                 self._expect_report(message.spacing_s)
             case Commit():
                 attempt.apply_commit(message)

@@ -20,8 +20,8 @@ MAX_PAUSE_S = 15
 
 
 class RandomRun:
-    def __init__(self, seed):
-        self.cluster = SimulatedCluster(seed)
+    def __init__(self, seed, cluster_type=SimulatedCluster):
+        self.cluster = cluster_type(seed)
         self._scheduler = self.cluster.scheduler
         self._random = self._scheduler.random
         self._fault_interval_s = self._random.choice([1.5, 4, 10])

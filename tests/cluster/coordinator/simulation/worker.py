@@ -44,6 +44,7 @@ class DataPlane:
         self.handovers = {}  # (attempt, epoch, key group) -> changes
         self.workers = {}  # by (attempt, slot)
         self.process_ids = itertools.count()
+        self.poll_count = 0
         self.segments = {}
         self.published = defaultdict(list)  # by key group
         self.published_parts = []  # including those that the cursors skip
@@ -79,6 +80,8 @@ class ModelWorker:
         match command:
             case protocol.StartEpoch():
                 self._start_epoch(command)
+            case protocol.PollSources():
+                self._emit(protocol.SourcesPolled(self.attempt, command.poll_number, self._has_new_input()))
             case protocol.Commit():
                 self._publish_epoch = command.publish_epoch
                 if command.epoch > self._restored_epoch:
@@ -107,6 +110,12 @@ class ModelWorker:
             return
         while self._parts and self._parts[0].info.epoch <= self._publish_epoch:
             self._publish_part(self._parts.popleft())
+
+    def _has_new_input(self):
+        self._data.poll_count += 1
+        epoch = max(epoch for (attempt, epoch), cuts in self._data.cuts.items() if attempt == self.attempt and cuts)
+        read_count = sum(offset for _, offset in self._data.cuts[self.attempt, epoch].values())
+        return read_count < sum(self._data.end_offsets) or len(self._partitions) < len(self._data.end_offsets)
 
     def _list_owned(self, group):
         return np.flatnonzero(self._assignment.get_owned_mask(group, self._slot)).tolist()

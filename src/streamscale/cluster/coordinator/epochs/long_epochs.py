@@ -9,7 +9,7 @@ import zlib
 
 from streamscale.cluster.coordinator.epochs.acknowledgements import OpenEpoch
 from streamscale.cluster.records import JobRecord
-from streamscale.protocol.worker import EpochDone
+from streamscale.protocol.worker import EpochDone, PollSources, SourcesPolled
 
 # With fewer jobs in the cluster, long epochs would spend freshness without saving a machine.
 MIN_FLEET_JOB_COUNT = 10
@@ -34,6 +34,7 @@ class LongEpochSchedule:
         self._is_small = False
         self._started_at_s = 0.0  # of the latest epoch or poll
         self._poll_started_at_s: float | None = None  # while a reply is outstanding
+        self._poll_count = 0
         self._has_polled_input = False
         self._follow_up_count = 0  # the epochs since the last tick that only fire results
         # From the latest epoch's report, until the next epoch starts.
@@ -55,8 +56,8 @@ class LongEpochSchedule:
 
     @property
     def spacing_s(self) -> float:
-        """The regular time from the latest epoch or poll to the next, if it differs from the pacer's, or else 0."""
-        return self.period_s if self._lengthens_epochs or self._poll_started_at_s is not None else 0.0
+        """The regular time between epochs, or 0 if the pacer decides it."""
+        return self.period_s if self._lengthens_epochs else 0.0
 
     @property
     def needs_checkpoint(self) -> bool:
@@ -81,14 +82,18 @@ class LongEpochSchedule:
         is_awaiting_epoch = self._has_polled_input or self._poll_started_at_s is not None
         return bool(self.period_s) and is_settled and not is_awaiting_epoch and now_s < self._may_poll_until_s
 
-    def start_poll(self, now_s: float) -> None:
+    def start_poll(self, attempt: int, now_s: float) -> PollSources:
         self._started_at_s = self._poll_started_at_s = now_s
+        self._poll_count += 1
+        return PollSources(attempt, self._poll_count, self.period_s)
 
-    def finish_poll(self, has_input: bool) -> float | None:
+    def finish_poll(self, reply: SourcesPolled) -> float | None:
         """Return a time up to which the job has no input, if the poll shows one."""
+        if self._poll_started_at_s is None or reply.poll_number != self._poll_count:
+            return None
         started_at_s, self._poll_started_at_s = self._poll_started_at_s, None
-        self._has_polled_input = has_input and started_at_s is not None
-        return None if has_input else started_at_s
+        self._has_polled_input = reply.needs_epoch
+        return None if reply.needs_epoch else started_at_s
 
     def start_epoch(self, now_s: float) -> None:
         self._follow_up_count = self._follow_up_count + 1 if self._needs_follow_up else 0
@@ -99,7 +104,7 @@ class LongEpochSchedule:
     def record_epoch(self, epoch: OpenEpoch, total: EpochDone, record: JobRecord) -> None:
         """Learn from the latest epoch that was started."""
         has_fired = any(total.origins[name].total_count for name in total.due_ranges.keys() & total.origins.keys())
-        has_input = bool(total.total_records_read or total.offsets or total.discovered_partitions)
+        has_input = any([total.total_records_read, *total.offsets.values(), *total.discovered_partitions.values()])
         if has_input or self._input_at_s == math.inf:
             self._input_at_s = epoch.started_at_s
         self._unread_since_s = math.inf if total.unread_since_s is None else total.unread_since_s
