@@ -121,7 +121,8 @@ def test_freshness_includes_the_age_of_a_late_summary():
     receive_summary(job, 0)
     assert job.build_status(0, "", 0).freshness_s == 1
     assert job.get_cached_status(1.5).freshness_s == 2.5
-    assert job.get_cached_status(5) is None
+    assert job.get_cached_status(5) == job.build_status(0, "", 5)
+    assert job.get_cached_status(7) is None
     status = job.build_status(0, "", 5)
     assert (status.state, status.freshness_s, status.condition) == ("running", 6, "lagging")
 
