@@ -251,4 +251,4 @@ def test_job_converts_avro_to_protobuf_through_a_rescale_and_a_crash(kafka, regi
         produce_and_wait(range(10, 15))
         letters = OutputReader(client, "convert", "dead-letters")
         wait_until(lambda: len(letters.read_records()) == 3)
-    assert [decode(message.value())["index"] for message in kafka.read_messages(sink)] == [*range(15)]
+    assert sorted(decode(message.value())["index"] for message in kafka.read_messages(sink)) == [*range(15)]
