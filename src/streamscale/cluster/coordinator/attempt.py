@@ -34,8 +34,7 @@ from streamscale.protocol.worker import (
 )
 
 STALL_REPORT_DELAY_S = 10.0
-# An urgent shift gets an early checkpoint, at most this often and unless so many wait for a slow store.
-_MIN_SHIFT_INTERVAL_S = 0.45
+# An urgent shift gets an early checkpoint, unless so many wait for a slow store.
 _MAX_SHIFT_CHECKPOINT_COUNT = 8
 
 
@@ -319,14 +318,10 @@ class Attempt:
         return self.phase.allows_partitions and self.epochs.processed_epoch >= self.shifts.last_source_epoch
 
     def _needs_checkpoint_for_shift(self, now_s: float) -> bool:
-        is_early = now_s < self._last_checkpoint_s + _MIN_SHIFT_INTERVAL_S
-        if (
-            is_early
-            or not self.phase.allows_shifts
-            or self._uncommitted_checkpoint_count >= _MAX_SHIFT_CHECKPOINT_COUNT
-        ):
+        if not self.phase.allows_shifts or self._uncommitted_checkpoint_count >= _MAX_SHIFT_CHECKPOINT_COUNT:
             return False
-        return self.last_checkpoint_epoch < self.shifts.get_prefetch_epoch() or self.shifts.needs_checkpoint(now_s)
+        delays_rescale = self.last_checkpoint_epoch < self.shifts.get_prefetch_epoch()
+        return delays_rescale or self.shifts.needs_checkpoint(self._last_checkpoint_s, now_s)
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1

@@ -18,8 +18,13 @@ from streamscale.graph.shifts import Holders
 MIN_OVERLOAD = 0.8
 # An overloaded worker is relieved to the level that all of the group's workers would share, but no further than this.
 _MIN_LEVEL = 0.65
-# Differences from the level below this are mostly errors of the estimate.
-_MARGIN = 0.07
+# A worker is overloaded once it has used this much of the level's headroom. A small excess is an estimation error.
+_HEADROOM_FRACTION = 0.33
+_MIN_EXCESS = 0.04
+# Receivers may exceed the level by this much, so that a few of them suffice.
+_RECEIVER_EXCESS = 0.04
+# A lender takes load back only if it is this far below the level. Slow hosts are often fast for a second.
+_RECALL_MARGIN = 0.1
 # A worker keeps this much of its own load, or its fixed costs would hide that it is fast again.
 _MIN_KEPT_FRACTION = 0.2
 _MAX_PARTNER_COUNT = 4  # of one worker in one shift
@@ -83,7 +88,7 @@ def compute_level(loans: GroupLoans, group_loads: Floats, worker_loads: Floats) 
 
 
 def get_overload_threshold(level: float) -> float:
-    return max(MIN_OVERLOAD, level + _MARGIN * 1.3)
+    return max(MIN_OVERLOAD, level + max(_MIN_EXCESS, _HEADROOM_FRACTION * (1 - level)))
 
 
 class GroupBalancer:
@@ -96,7 +101,7 @@ class GroupBalancer:
         self._holders = loans.holders.copy()
         self._level = compute_level(loans, costs.recent_loads, limits.loads)
         self._threshold = get_overload_threshold(self._level)
-        self._max_load = max(self._level, _MIN_LEVEL) + _MARGIN
+        self._max_load = max(compute_level(loans, costs.worst_loads, limits.worst_loads), _MIN_LEVEL) + _RECEIVER_EXCESS
 
     def plan_holders(self) -> Holders:
         limits = self._limits
@@ -125,7 +130,7 @@ class GroupBalancer:
         scores[(limits.transfer_budgets_s <= 0) | (limits.worst_loads >= self._max_load)] = np.inf
         for borrower in np.argsort(scores)[:_MAX_PARTNER_COUNT].tolist():
             # A small remainder is not worth another partner.
-            if excess * self._costs.recent_loads[worker] < _MARGIN / 3 or scores[borrower] == np.inf:
+            if excess * self._costs.recent_loads[worker] < _MIN_EXCESS / 2 or scores[borrower] == np.inf:
                 break
             candidates = kept[(self._holders[kept] == worker) & (loans.excluded_borrowers[kept] != borrower)]
             candidates = candidates[np.argsort(loans.last_borrowers[candidates] != borrower, kind="stable")]
@@ -136,9 +141,9 @@ class GroupBalancer:
         loans, load = self._loans, self._limits.worst_loads[owner]
         own = loans.get_own_key_groups(owner)
         lent = own[(loans.holders[own] != owner) & (self._holders[own] != owner)]
-        if load + self._costs.worst_loads[owner] * loans.fractions[lent].sum() < self._threshold - _MARGIN / 2:
+        if load + self._costs.worst_loads[owner] * loans.fractions[lent].sum() < self._threshold - _MIN_EXCESS:
             room = np.inf
-        elif load < max(self._level, _MIN_LEVEL) - _MARGIN:
+        elif load < max(self._level, _MIN_LEVEL) - _RECALL_MARGIN:
             room = (max(self._level, _MIN_LEVEL) - load) / self._costs.worst_loads[owner]
         else:
             return

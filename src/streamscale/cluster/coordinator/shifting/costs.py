@@ -13,11 +13,13 @@ from streamscale.protocol.work_samples import decode_samples
 Floats = NDArray[np.float64]
 
 # The time constants of the recent and the lasting averages. A host's slow periods last from seconds to minutes.
-_HORIZONS_S = np.array([[1.5], [8.0]])
+_HORIZONS_S = np.array([[2.0], [6.0]])
 _RECENT, _LASTING = 0, 1
 _TRANSFER_HORIZON_S = 30.0
-# The first samples of a generation include cold caches, and too few records.
+# The first samples of an attempt include cold caches, and too few records.
 _MIN_OBSERVED_S = 1.0
+# A member's estimate starts from its group's mean cost, which counts as this fraction of a mean member's records.
+_PRIOR_WEIGHT = 0.03
 
 
 class WorkerCosts:
@@ -25,6 +27,9 @@ class WorkerCosts:
 
     def __init__(self, assignment: Assignment, now_s: float) -> None:
         members = [list(index_workers(slots)) for slots in assignment.placement.values()]
+        keys = [(group, slot) for group, slots in zip(assignment.placement, members, strict=True) for slot in slots]
+        self._member_indexes = {key: index for index, key in enumerate(keys)}
+        self._groups = list(assignment.placement)
         slot_indexes = {slot: index for index, slot in enumerate(sorted(assignment.get_slots()))}
         self.slots = list(slot_indexes)
         self.member_slots = np.array([slot_indexes[slot] for slots in members for slot in slots])
@@ -36,9 +41,21 @@ class WorkerCosts:
         # Decayed sums. Each has a row for each of _HORIZONS_S.
         self._observed_s = np.zeros_like(_HORIZONS_S)
         self._busy_s, self._record_counts = np.zeros((2, len(_HORIZONS_S), len(self.member_slots)))
+        self._group_counts = np.zeros((len(_HORIZONS_S), len(members)))  # with those of earlier generations
         self._member_transfer_s = np.zeros(len(self.member_slots))
         # Decayed sums by group, with a row for loans and one for returns.
         self._transfer_s, self._transfer_counts = np.zeros((2, 2, len(members)))
+
+    def inherit_averages(self, previous: "WorkerCosts") -> None:
+        """Continue from the generation before a switch, which has the same groups."""
+        keys = self._member_indexes.keys() & previous._member_indexes.keys()
+        indexes, previous_indexes = ([each._member_indexes[key] for key in keys] for each in (self, previous))
+        self._busy_s[:, indexes] = previous._busy_s[:, previous_indexes]
+        self._record_counts[:, indexes] = previous._record_counts[:, previous_indexes]
+        if self._groups == previous._groups:
+            self._observed_s, self._group_counts = previous._observed_s, previous._group_counts
+            self._transfer_s, self._transfer_counts = previous._transfer_s, previous._transfer_counts
+            self._updated_at_s, self._unread_samples = previous._updated_at_s, previous._unread_samples
 
     def get_members(self, group_index: int) -> slice:
         return slice(int(self._bounds[group_index]), int(self._bounds[group_index + 1]))
@@ -49,11 +66,15 @@ class WorkerCosts:
     def update_averages(self, now_s: float) -> bool:
         """Return whether there are enough samples for an estimate."""
         samples, self._unread_samples = decode_samples(b"".join(self._unread_samples)), []
-        samples = samples[samples["generation"] == self._generation]
         elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
         if not (len(samples) or self._observed_s.any()):
             return False
-        groups, decays = samples["group_index"], np.exp(-elapsed_s / _HORIZONS_S)
+        decays, counts = np.exp(-elapsed_s / _HORIZONS_S), samples["record_count"]
+        self._group_counts = self._group_counts * decays + np.bincount(
+            samples["group_index"], counts, len(self._groups)
+        )
+        samples = samples[samples["generation"] == self._generation]
+        groups = samples["group_index"]
         members = self._bounds[groups] + samples["worker_index"]
 
         def sum_by_member(values: NDArray[Any]) -> Floats:
@@ -86,14 +107,13 @@ class WorkerCosts:
         return float((self._transfer_s[index] + default_s) / (self._transfer_counts[index] + 1))
 
     def estimate_group_loads(self) -> tuple[Floats, Floats]:
-        """Return, by member, its busy fraction if it had all of its group's records: recently, and at worst.
-
-        A member without records has its group's mean cost.
-        """
+        """Return, by member, its busy fraction if it had all of its group's records: recently, and at worst."""
         starts, groups = self._bounds[:-1], self._member_groups
         group_counts = np.maximum(np.add.reduceat(self._record_counts, starts, axis=1), 1e-9)
         mean_costs_s = np.add.reduceat(self._busy_s, starts, axis=1) / group_counts
-        costs_s = (self._busy_s + mean_costs_s[:, groups]) / (self._record_counts + 1)
-        rates = (group_counts[_RECENT] / self._observed_s[_RECENT])[groups]
+        prior_counts = (_PRIOR_WEIGHT * group_counts / np.diff(self._bounds))[:, groups]
+        costs_s = (self._busy_s + prior_counts * mean_costs_s[:, groups]) / (self._record_counts + prior_counts)
+        # A stall lowers the recent rate, but not the demand.
+        rates = (self._group_counts / self._observed_s).max(axis=0)[groups]
         loads = np.maximum(costs_s * rates, 1e-6)
         return loads[_RECENT], loads.max(axis=0)

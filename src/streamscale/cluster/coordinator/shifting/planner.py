@@ -4,7 +4,7 @@ Loans are not logged. A segment names its key groups, whoever wrote it, and a ne
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Container, Iterator
 
 import numpy as np
 
@@ -24,6 +24,7 @@ from streamscale.graph.shifts import Holders, Shift, describe_moves, get_owning_
 
 # A worker with this load falls behind, so the shift that relieves it gets an early checkpoint.
 _URGENT_LOAD = 0.95
+_MIN_SHIFT_INTERVAL_S = 0.45
 _MIN_UPDATE_INTERVAL_S = 0.1
 # A worker's time for the transfers of one shift, which delay its epoch, and the most that they may take on average.
 _TRANSFER_BUDGET_S = 0.06
@@ -53,20 +54,13 @@ class ShiftPlanner:
     def count_lent_key_groups(self) -> int:
         return sum([len(loans.lent_key_groups) for loans in self._loans.values()])
 
-    def needs_checkpoint(self, now_s: float) -> bool:
+    def needs_checkpoint(self, last_checkpoint_s: float, now_s: float) -> bool:
         """Return whether a worker falls behind, and others of its group could relieve it."""
-        if not (self._update_estimates(now_s) and self._is_shift_useful):
+        is_early = now_s < last_checkpoint_s + _MIN_SHIFT_INTERVAL_S
+        if is_early or not (self._update_estimates(now_s) and self._is_shift_useful):
             return False
-        group_loads = self._costs.estimate_group_loads()[0]
-        slot_loads = self._sum_by_slot(group_loads)
-        for index, loans in enumerate(self._loans.values()) if slot_loads.max() >= _URGENT_LOAD else ():
-            members = self._costs.get_members(index)
-            loads = slot_loads[self._costs.member_slots[members]]
-            if (load := loads.max()) >= _URGENT_LOAD and load > get_overload_threshold(
-                compute_level(loans, group_loads[members], loads)
-            ):
-                return True
-        return False
+        levels = self._compute_levels(self._estimate_group_loads()[0])
+        return any(load > max(_URGENT_LOAD, get_overload_threshold(level)) for level, load in levels)
 
     def plan_shift(self, epoch: int, may_move_partitions: bool, now_s: float) -> Shift:
         """epoch must directly follow a checkpoint. The result is applied."""
@@ -115,8 +109,9 @@ class ShiftPlanner:
                 is_kept = (workers[loans.owners] == owners) & (holders != _NO_WORKER)
                 returns[group] = np.where(is_kept, loans.holders, loans.owners)
                 kept[group] = np.where(is_kept, holders, owners)
-        shift = self._apply_holders(epoch, returns)
+        shift, previous_costs = self._apply_holders(epoch, returns), self._costs
         self._adopt_assignment(target, now_s)
+        self._costs.inherit_averages(previous_costs)
         return shift, self._apply_holders(epoch, kept)
 
     def _adopt_assignment(self, assignment: Assignment, now_s: float) -> None:
@@ -137,7 +132,10 @@ class ShiftPlanner:
             self._updated_at_s, self._has_estimates = now_s, self._costs.update_averages(now_s)
         if not self._has_estimates:
             return False
-        if self._costs.get_max_busy_fraction() < MIN_OVERLOAD and not self.count_lent_key_groups():
+        is_busy = self._costs.get_max_busy_fraction() >= MIN_OVERLOAD * (
+            0.5 if self._context.pacer.is_backlogged else 1
+        )
+        if not (is_busy or self.count_lent_key_groups()):
             self._is_shift_useful = True
             return False
         if not self._has_current_fractions:
@@ -150,13 +148,29 @@ class ShiftPlanner:
                 loans.update_shares()
         return True
 
+    def _estimate_group_loads(self) -> tuple[Floats, Floats]:
+        """Under a backlog the demand is the rate at which the tightest group would be full if it were balanced."""
+        recent_loads, worst_loads = self._costs.estimate_group_loads()
+        if not self._context.pacer.is_backlogged:
+            return recent_loads, worst_loads
+        factor = 1 / min(1.0, max(level for level, _ in self._compute_levels(recent_loads)))
+        return recent_loads * factor, worst_loads * factor
+
+    def _compute_levels(self, group_loads: Floats) -> Iterator[tuple[float, float]]:
+        """Yield each group's level, and the highest load of its workers."""
+        slot_loads = self._sum_by_slot(group_loads)
+        for index, loans in enumerate(self._loans.values()):
+            members = self._costs.get_members(index)
+            loads = slot_loads[self._costs.member_slots[members]]
+            yield compute_level(loans, group_loads[members], loads), float(loads.max())
+
     def _sum_by_slot(self, group_loads: Floats) -> Floats:
         shares = np.concatenate([loans.shares for loans in self._loans.values()])
         return np.bincount(self._costs.member_slots, group_loads * shares).astype(np.float64)
 
     def _balance_groups(self, excluded_groups: Container[str]) -> dict[str, Holders]:
         costs, targets = self._costs, {}
-        recent_loads, worst_loads = costs.estimate_group_loads()
+        recent_loads, worst_loads = self._estimate_group_loads()
         budgets_s = _TRANSFER_BUDGET_S * (costs.get_transfer_fractions() < _MAX_TRANSFER_FRACTION)
         by_slot = np.stack(
             [self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads), budgets_s, self._get_free_bytes()]

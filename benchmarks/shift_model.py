@@ -1,0 +1,197 @@
+"""Simulates a scenario's job at a fixed size on its node speeds, under the real pacer and the real shift planner.
+
+Each subtask has a worker of its own, and each stage waits for all workers of the previous one. It predicts how the
+planner's rules compare, not a job's absolute freshness. Usage: python -m benchmarks.shift_model [SCENARIO.toml]
+"""
+
+import argparse
+import heapq
+import itertools
+import math
+import tomllib
+from collections import deque
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+
+from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
+from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
+from streamscale.cluster.report_merging import ReportMerger
+from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.balancing import KeyGroupStats
+from streamscale.graph.shifts import get_owning_workers
+from streamscale.protocol.work_samples import WorkSample, encode_sample
+from streamscale.protocol.worker import EpochDone, OriginReport
+
+SCENARIO_PATH = Path(__file__).parents[1] / "scenarios" / "noisy" / "noisy-peak.toml"
+KEY_GROUP_COUNT = 4096
+SLOTS_PER_NODE = 4
+TASK_S, HOP_S, REPORT_S, COMMIT_S = 0.003, 0.01, 0.06, 0.15
+KEY_GROUP_TRANSFER_S = 0.0003
+WARM_UP_S = 15.0
+
+
+def read_stages(path):
+    """Return each forward group's input group and its work in slots, and the node speeds by second and node."""
+    scenario = tomllib.loads(path.read_text())
+    (source,) = scenario["jobs"][0]["sources"]
+    rates, groups, stages = {source["name"]: source["peak_rate"]}, {source["name"]: 0}, [[None, 0.0]]
+    for operator in scenario["jobs"][0]["operators"]:
+        (edge,) = operator["inputs"]
+        if edge["partitioning"] != "forward":
+            stages.append([groups[edge["from"]], 0.0])
+        groups[operator["name"]] = groups[edge["from"]] if edge["partitioning"] == "forward" else len(stages) - 1
+        stages[groups[operator["name"]]][1] += rates[edge["from"]] * operator["cost_us"] / 1e6
+        rates[operator["name"]] = rates[edge["from"]] * operator.get("selectivity", 1.0)
+    return stages, np.loadtxt(path.parent / scenario["cluster"]["node_speeds"], delimiter=",", skiprows=1)[:, 1:]
+
+
+class UnlimitedNodes:
+    def __contains__(self, node_id):
+        return True
+
+    def get_free_resources(self, node_id):
+        return SimpleNamespace(free_disk_bytes=1e12, slot_count=SLOTS_PER_NODE)
+
+
+class ShiftModel:
+    """Work is counted in seconds of input. utilization is that of machines at the mean speed."""
+
+    def __init__(self, stages, speeds, utilization, seed=0, has_shifts=True):
+        self._generator = generator = np.random.default_rng(seed)
+        self._stages, self._has_shifts = stages, has_shifts
+        widths = [math.ceil(work / speeds.mean() / utilization) for _, work in stages]
+        self.node_count = math.ceil(sum(widths) / SLOTS_PER_NODE)
+        self._speeds = speeds[:, (generator.integers(speeds.shape[1]) + np.arange(self.node_count)) % speeds.shape[1]]
+        # Each node has subtasks of different groups.
+        indexes = np.split(np.arange(sum(widths)), np.cumsum(widths)[:-1])
+        self._nodes = [each % self.node_count for each in indexes]
+        placement = {
+            str(group): tuple(Slot(str(index % self.node_count), index // self.node_count) for index in each.tolist())
+            for group, each in enumerate(indexes)
+        }
+        owners = {
+            group: (np.arange(KEY_GROUP_COUNT) * len(slots) // KEY_GROUP_COUNT).astype("<u2").tobytes()
+            for group, slots in placement.items()
+        }
+        assignment = Assignment(1, placement, owners)
+        self._holders = [get_owning_workers(assignment, group) for group in placement]
+        self._shares = [np.bincount(each) / KEY_GROUP_COUNT for each in self._holders]
+        self._free_at_s = [np.zeros(width) for width in widths]
+        stats = dict.fromkeys(placement, KeyGroupStats(np.ones(KEY_GROUP_COUNT), np.full(KEY_GROUP_COUNT, 10**5)))
+        self._pacer = EpochPacer()
+        self._pacer.configure(1.0, 8, {"events": 1}, sum(widths), node_count=self.node_count)
+        context = SimpleNamespace(
+            record=SimpleNamespace(graph=SimpleNamespace(group_names={"events": "0"}, sources=["events"])),
+            measurements=SimpleNamespace(get_key_group_stats=lambda *_: stats),
+            committed=SimpleNamespace(partitions={}),
+            nodes=UnlimitedNodes(),
+            pacer=self._pacer,
+        )
+        self.planner = ShiftPlanner(context, assignment, 0.0)
+        self.moved_count = self.checkpoint_count = 0
+        self.commits = [(0.0, 0.0)]  # the time of each, and the time up to which it covers the input
+        self._samples, self._running, self._merger = [], deque(), ReportMerger()
+        self._epoch, self._checkpoint_epoch = 0, -1
+        self._now_s = self._read_until_s = self._started_at_s = self._checkpoint_s = 0.0
+
+    def run_for(self, duration_s):
+        """Return the freshness at each tenth of a second after the warm-up."""
+        while self._now_s < duration_s:
+            count = len(self._running)
+            start_s = self._pacer.get_next_start_s(count) if self._pacer.can_admit_epoch(count, 0) else math.inf
+            if self._running and self._running[0][0] <= start_s:
+                self._now_s, span_s, reports = self._running.popleft()
+                self._pacer.record_epoch(self._merger.merge_reports(reports), span_s)
+            else:
+                self._now_s = max(self._now_s, start_s)
+                self._start_epoch()
+        times_s, (commit_times_s, covered_s) = np.arange(WARM_UP_S, duration_s, 0.1), np.array(self.commits).T
+        return times_s - covered_s[commit_times_s.searchsorted(times_s) - 1]
+
+    def _start_epoch(self):
+        now_s, self._epoch = self._now_s, self._epoch + 1
+        while self._has_shifts and self._samples and self._samples[0][0] <= now_s:
+            self.planner.add_samples(heapq.heappop(self._samples)[1])
+        shift = self.planner.plan_shift(self._epoch, True, now_s) if self._checkpoint_epoch == self._epoch - 1 else {}
+        is_checkpoint = self._pacer.start_epoch(now_s) or self.planner.needs_checkpoint(self._checkpoint_s, now_s)
+        backlog = int(1e5 * (now_s - self._read_until_s))
+        record_count = min(backlog, self._pacer.get_record_limits(self._epoch)["events"])
+        self._read_until_s += record_count / 1e5
+        self._pacer.record_backlog(int(backlog > record_count), backlog - record_count)
+        done_s, node_work_s = [], np.zeros(self.node_count)
+        for group, (input_group, _) in enumerate(self._stages):
+            ready_s = now_s if input_group is None else done_s[input_group] + HOP_S
+            work_s = self._run_stage(group, shift.get(str(group)), ready_s, record_count)
+            np.maximum.at(node_work_s, self._nodes[group], work_s)
+            done_s.append(float(self._free_at_s[group].max()))
+        reports = {
+            index: EpochDone(1, self._epoch, work_s, origins={"events": OriginReport(work_s, record_count)})
+            for index, work_s in enumerate(node_work_s.tolist())
+        }
+        origin = reports[0].origins["events"]
+        origin.total_count, origin.backlog_count = record_count, backlog - record_count
+        self._running.append((max(done_s), now_s - self._started_at_s, reports))
+        self._started_at_s = now_s
+        if is_checkpoint:
+            self._checkpoint_epoch, self._checkpoint_s = self._epoch, now_s
+            self.checkpoint_count += 1
+            self.commits.append((max(done_s) + COMMIT_S, self._read_until_s))
+
+    def _run_stage(self, group, moves, ready_s, record_count):
+        free_at_s, nodes = self._free_at_s[group], self._nodes[group]
+        sent_counts = np.zeros(len(nodes))
+        if moves:
+            previous, holders = self._holders[group], moves.apply_to(self._holders[group])
+            senders, receivers = previous[previous != holders], holders[previous != holders]
+            sent_counts = np.bincount(senders, minlength=len(nodes))
+            free_at_s += sent_counts * KEY_GROUP_TRANSFER_S / 3
+            np.maximum.at(free_at_s, receivers, free_at_s[senders])
+            free_at_s += np.bincount(receivers, minlength=len(nodes)) * KEY_GROUP_TRANSFER_S * 2 / 3
+            self._holders[group], self.moved_count = holders, self.moved_count + len(senders)
+            self._shares[group] = np.bincount(holders, minlength=len(nodes)) / KEY_GROUP_COUNT
+        starts_s, record_counts = np.maximum(free_at_s, ready_s), record_count * self._shares[group]
+        work_s = TASK_S + record_counts / 1e5 * self._stages[group][1] * self._generator.normal(1, 0.05, len(nodes))
+        work_s /= self._speeds[starts_s.astype(int) % len(self._speeds), nodes]
+        free_at_s[:] = starts_s + work_s
+        for index, (busy_s, count, sent) in enumerate(zip(work_s, record_counts, sent_counts, strict=True)):
+            sample = WorkSample(1, group, index, busy_s, count, *[sent * KEY_GROUP_TRANSFER_S / 2, sent / 2] * 2)
+            heapq.heappush(self._samples, (free_at_s[index] + REPORT_S, encode_sample(sample)))
+        return work_s
+
+
+def simulate_case(path, utilization, has_shifts, seed):
+    model = ShiftModel(*read_stages(path), utilization, seed, has_shifts)
+    freshness_s = model.run_for(200.0)
+    moved_fraction = model.moved_count / KEY_GROUP_COUNT / len(model._stages) / 200
+    quantiles = np.quantile(freshness_s, [0.5, 0.99, 1])
+    return model.node_count, *quantiles, (freshness_s > 5).mean(), moved_fraction, model.checkpoint_count / 200
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", type=Path, nargs="?", default=SCENARIO_PATH)
+    parser.add_argument("--utilizations", type=float, nargs="+", default=[0.7, 0.75, 0.8, 0.9])
+    parser.add_argument("--seeds", type=int, default=3, help="each starts at another column of the speeds")
+    parser.add_argument("--without-shifts", action="store_true")
+    arguments = parser.parse_args()
+    cases = itertools.product(
+        [arguments.scenario], arguments.utilizations, [not arguments.without_shifts], range(arguments.seeds)
+    )
+    with ProcessPoolExecutor() as executor:
+        results = np.array(list(executor.map(simulate_case, *zip(*cases, strict=True))))
+    print(
+        "utilization nodes | freshness: median, p99, maximum | over 5 s | moved per s | checkpoints per s (simulated)"
+    )
+    for utilization, rows in zip(arguments.utilizations, results.reshape(-1, arguments.seeds, 7), strict=True):
+        print(
+            "{:.2f} {:3.0f} | {:5.2f} {:5.2f} {:5.2f} s | {:6.1%} | {:5.2%} | {:.2f}".format(
+                utilization, *rows.mean(axis=0)
+            )
+        )
+
+
+if __name__ == "__main__":
+    main()
