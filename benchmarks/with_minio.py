@@ -13,8 +13,10 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from contextlib import ExitStack
 from pathlib import Path
 
+from benchmarks.store_brownout import BrownoutProxy
 from streamscale.transport.proxy import TcpProxy
 from tests.support.services import MinioServer
 from tests.support.tools import extend_path
@@ -55,16 +57,22 @@ def main():
     parser.add_argument("--read-latency-ms", type=float, default=0, help="added to each GET request")
     parser.add_argument("--bandwidth-mb-s", type=float, default=math.inf, help="for reads and writes together")
     parser.add_argument("--unlimited-mb", type=float, default=0, help="passed before the limit, for the initial state")
+    parser.add_argument("--brownout", action="store_true", help="writes have a p99 of 3 s, and 10%% of requests fail")
     parser.add_argument("command", nargs=argparse.REMAINDER)
     arguments = parser.parse_args()
     link = SlowLink(arguments.read_latency_ms / 1000, arguments.bandwidth_mb_s * 1e6, arguments.unlimited_mb * 1e6)
     extend_path()
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
         server = MinioServer(Path(directory))
         server.start()
         try:
             environment = os.environ | server.environment
-            if arguments.read_latency_ms or arguments.bandwidth_mb_s < math.inf:
+            if arguments.brownout:
+                brownout = BrownoutProxy(server.port)
+                stack.enter_context(brownout.degrade_store())
+                stack.callback(lambda: print(json.dumps({"store_request_count": brownout.request_count})))
+                environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{brownout.port}"
+            elif arguments.read_latency_ms or arguments.bandwidth_mb_s < math.inf:
                 proxy = TcpProxy(server.port, lambda: link.delay_chunk)
                 environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy.port}"
             return subprocess.run([*arguments.command, "--store", server.create_url()], env=environment).returncode
