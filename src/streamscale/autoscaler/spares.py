@@ -1,5 +1,6 @@
 """Prices the free slots that a cluster holds for its jobs' spikes and for the loss of a node."""
 
+import math
 import statistics
 from collections.abc import Mapping
 
@@ -12,7 +13,8 @@ from streamscale.autoscaler.holds import MAX_RECURRENCE_COUNT, Incident, Inciden
 from streamscale.autoscaler.settings import DAY_S, JobSettings
 from streamscale.autoscaler.timing import Timing
 
-NODE_LIFETIME_DAYS = 365  # the mean time until a node is lost
+NODE_LIFETIME_DAYS = 365  # the mean time until a node is lost, unless the cluster loses them sooner
+LOSS_HORIZON_DAYS = 14  # over which observed losses are forgotten
 CORRELATED_LOSS_FRACTION = 0.1  # of the losses of some number of nodes, those that take at least one more
 # Without a spare node, the survivors restore the lost state and then move it again, however fast nodes start.
 MIN_LOSS_LATENESS_S = 60.0
@@ -23,12 +25,37 @@ MAX_LEVEL_MARGIN = 0.5
 JobSpikes = dict[str, Spike]  # by job name
 
 
+class LossRate(msgspec.Struct, frozen=True):
+    """Decaying totals of the nodes that were lost or drained, and of the time for which nodes have run."""
+
+    time_s: float | None = None
+    last_loss_s: float | None = None
+    loss_count: float = 0.0
+    node_s: float = 0.0
+
+    def add_sample(self, now_s: float, node_count: int, has_loss: bool, node_startup_s: float) -> "LossRate":
+        """Losses within node_startup_s of the first count once, since CORRELATED_LOSS_FRACTION covers the others."""
+        duration_s = 0.0 if self.time_s is None else max(now_s - self.time_s, 0.0)
+        decay = math.exp(-duration_s / (LOSS_HORIZON_DAYS * DAY_S))
+        has_loss &= self.last_loss_s is None or abs(now_s - self.last_loss_s) > node_startup_s
+        last_loss_s = now_s if has_loss else self.last_loss_s
+        return LossRate(
+            now_s, last_loss_s, decay * self.loss_count + has_loss, decay * self.node_s + duration_s * node_count
+        )
+
+    def get_losses_per_node_s(self) -> float:
+        """NODE_LIFETIME_DAYS counts as one observed loss, so that a new cluster's first loss at most doubles it."""
+        lifetime_s = NODE_LIFETIME_DAYS * DAY_S
+        return max(1 / lifetime_s, (1 + self.loss_count) / (lifetime_s + self.node_s))
+
+
 class SpareSizer(msgspec.Struct, frozen=True):
     """The incidents of all jobs. Spikes at different times share the spare slots, and simultaneous ones add up."""
 
     time_s: float | None = None
     mean_slots: RunningMean = RunningMean()  # the summed demand, headroom included
     spikes: IncidentHistory[JobSpikes] = IncidentHistory()
+    losses: LossRate = LossRate()
 
     def add_demand(
         self, now_s: float, demand_slots: float, spikes: JobSpikes, node_startup_s: float, timing: Timing
@@ -46,7 +73,7 @@ class SpareSizer(msgspec.Struct, frozen=True):
             history = history.add_incident(
                 incident, mean_slots.value / self._get_level_ratio(), lateness_s, must_recur=False
             )
-        return SpareSizer(now_s, mean_slots, history)
+        return SpareSizer(now_s, mean_slots, history, self.losses)
 
     def remove_job(self, name: str) -> "SpareSizer":
         incidents = []
@@ -76,7 +103,7 @@ class SpareSizer(msgspec.Struct, frozen=True):
     def count_failover_slots(self, slots_per_node: int, node_startup_s: float, used_slots: float = 0.0) -> int:
         """Return the slots of as many nodes as the budgets of lost nodes pay for until the next such loss."""
         mean_slots = max(self.mean_slots.value, used_slots)  # the mean takes a day to follow a new job
-        losses_per_s = mean_slots / slots_per_node / (NODE_LIFETIME_DAYS * DAY_S)
+        losses_per_s = mean_slots / slots_per_node * self.losses.get_losses_per_node_s()
         budget_slot_s = mean_slots * compute_budget_s(max(node_startup_s, MIN_LOSS_LATENESS_S), MAX_RECURRENCE_COUNT)
         node_count = 0
         while slots_per_node <= budget_slot_s * losses_per_s * CORRELATED_LOSS_FRACTION**node_count:

@@ -100,6 +100,7 @@ class Provisioner:
         for node in self._limit_releases(cycle, surplus_nodes, plan):
             plan.released_node_ids.append(node.node_id)
             spare_slots[node.is_ready] -= node.spare_slots
+        pool.observe_losses(cycle, plan.released_node_ids)
         self.spare_status = SpareStatus(
             pool.target_slots, spare_slots[True], spare_slots[False], pool.reason, pool.holds
         )
