@@ -27,7 +27,6 @@ from streamscale.engine.state.store import StateStore
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
-from streamscale.protocol.worker import Deploy
 from streamscale.scenario.bench.store_latency import add_store_latency
 from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import create_credentials
@@ -133,14 +132,14 @@ def measure_restores(subtask, store_url):
     slots = tuple(Slot("node", index) for index in range(RECEIVER_COUNT))
     owners = np.minimum(np.arange(KEY_GROUP_COUNT) * RECEIVER_COUNT // LOST_KEY_GROUP_COUNT, RECEIVER_COUNT - 1)
     assignment = Assignment(1, {"count": slots}, {"count": owners.astype("<u2").tobytes()})
-    addresses, results = [(slot, network.address) for slot in slots], []
+    addresses, results = dict.fromkeys(slots, network.address), []
     shared_reads._RETENTION_S = 3600
     network.on_request = (server := shared_reads.SegmentServer(open_store(store_url))).handle_request
     for index in range(RECEIVER_COUNT):
         owned = (owners == index) & (np.arange(KEY_GROUP_COUNT) < LOST_KEY_GROUP_COUNT)
         segments = subtask.catalog.select_segments("count", owned)
         reader = shared_reads.SharedSegmentReader(open_store(store_url), network.connect_for_requests, loop)
-        reader.route_segments(Deploy(1, assignment, addresses, 1, {}, {}, segments, [], {}, shares_reads=True), GRAPH)
+        reader.route_segments(segments, assignment, addresses, GRAPH)
         times_s = subtask.restore_share(owned, reader)
         results.append((len(segments), reader.counts.request_count, reader.counts.read_bytes / 1e6, *times_s))
     names = ("segments", "requests", "MB", "rows s", "first epoch s", "values s", "largest lag s", "CPU s")

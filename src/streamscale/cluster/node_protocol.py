@@ -12,7 +12,7 @@ import msgspec
 from streamscale.checkpoint.references import SegmentRef
 from streamscale.cluster.records import JobSummary, ProgramRef
 from streamscale.graph.outline import GraphOutline
-from streamscale.protocol.worker import Deploy, Prefetch, WorkerCommand, WorkerEvent
+from streamscale.protocol.worker import Deploy, Prefetch, Preload, WorkerCommand, WorkerEvent
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
 
@@ -28,7 +28,8 @@ ALL_SLOTS = -1
 # JobSummary.attempt of a job whose log cannot be read. Only the summary's state and reason are valid.
 UNKNOWN_ATTEMPT = -1
 
-_command_decoder: msgspec.msgpack.Decoder[Deploy | Prefetch] = msgspec.msgpack.Decoder(Deploy | Prefetch)
+SegmentCommand = Deploy | Prefetch | Preload
+_command_decoder: msgspec.msgpack.Decoder[SegmentCommand] = msgspec.msgpack.Decoder(SegmentCommand)
 
 
 class WorkerSpec(msgspec.Struct, frozen=True, array_like=True):
@@ -77,7 +78,7 @@ class Relay(JobCommand):
 
 
 class RelayWithSegments(JobCommand):
-    """Forward a Deploy or Prefetch to the workers on the slot indexes in segments, each with its own segments."""
+    """Forward a SegmentCommand to the workers on the slot indexes in segments, each with its own segments."""
 
     # From compress_command. It holds the whole assignment, so a coordinator encodes it once for all nodes.
     compressed_command: bytes
@@ -91,7 +92,7 @@ class RelayWithSegments(JobCommand):
         ]
 
 
-def compress_command(command: Deploy | Prefetch) -> bytes:
+def compress_command(command: SegmentCommand) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(command), level=1)
 
 
@@ -131,6 +132,8 @@ class NodeStatus(msgspec.Struct):
     jobs: dict[str, HostedJob]  # of all coordinators
     is_accepting: bool = True  # False once the node is being released, or its agent is terminating
     store_error: str = ""  # empty unless the node's latest probes of the checkpoint store have failed
+    disk_error: str = ""  # empty unless the node's disk has stalled or failed
+    is_vacating: bool = False  # the agent exits in a few seconds, so jobs leave the node after their next checkpoint
 
 
 class NodeReport(msgspec.Struct, array_like=True):

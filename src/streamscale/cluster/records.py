@@ -160,7 +160,7 @@ class NodeRecord(msgspec.Struct, frozen=True):
     node_id: str
     address: str  # the agent's own port, on which a controller asks for the node's release
     capacity: NodeCapacity
-    is_terminating: bool = False  # the agent received SIGTERM, and exits once the node is drained
+    exit_at_s: float | None = None  # after SIGTERM: the agent exits at this Unix time, or once the node is drained
     instance_id: str = ""  # differs for each agent process
 
 
@@ -211,7 +211,10 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     # Nodes of placement that are unreachable or refuse subtasks that fit on no other node. The job waits until a
     # node joins, or for a RescaleRequest, which is applied as a restart whenever the job is not running.
     lost_nodes: tuple[str, ...] = ()
-    failed_nodes: tuple[str, ...] = ()  # connected nodes that cannot reach the store or a peer
+    failed_nodes: tuple[
+        str, ...
+    ] = ()  # connected nodes that cannot reach the store or a peer, or whose disk has failed
+    flapping_nodes: tuple[str, ...] = ()  # that keep failing and returning, in any job of the coordinator
     rescale: RescaleRecord | None = None  # in flight; its current phase is phases[-1]
     last_rescale: RescaleRecord | None = None  # the latest that ended; its lag_window_s can still grow
     watermark_lag_s: float | None = None  # of the operator whose watermark is oldest; None without event time

@@ -193,11 +193,20 @@ class CancelPrefetch(Message):
     """Abort a rescale before its switch. After the switch only a Deploy aborts it."""
 
 
+class Preload(Message):
+    """A Deploy with this change will probably follow. The worker starts its downloads, and changes no state."""
+
+    base_generation: int
+    change: AssignmentChange
+    shares_reads: bool
+    segments: list[SegmentRef] = []  # of the key groups that the change adds to this worker
+
+
 class SetVariables(Message):
     variables: dict[str, str]
 
 
-WorkerCommand = Deploy | StartEpoch | PollSources | Commit | Prefetch | CancelPrefetch | SetVariables
+WorkerCommand = Deploy | StartEpoch | PollSources | Commit | Prefetch | CancelPrefetch | Preload | SetVariables
 
 
 class KeyGroupLoad(msgspec.Struct, array_like=True):
@@ -308,6 +317,7 @@ class RestoreProgress(Message):
     request_count: int
     read_bytes: int
     is_complete: bool
+    preloaded_bytes: int = 0  # that it took from the downloads of a Preload
 
 
 class Prefetched(Message):

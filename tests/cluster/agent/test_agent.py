@@ -272,7 +272,7 @@ async def test_terminated_agent_exits_once_it_is_drained_or_at_its_timeout(start
         signal.raise_signal(signal.SIGTERM)
         if drain_timeout_s == 3600:
             key = records.NODE_PREFIX + "node"
-            while not records.decode_record((await metadata.get(key)).value, records.NodeRecord).is_terminating:
+            while not records.decode_record((await metadata.get(key)).value, records.NodeRecord).exit_at_s:
                 await asyncio.sleep(0.02)
             assert "terminating" in (await coordinator.set_workers("other")).refusal
             assert (await coordinator.set_workers("job")).addresses == addresses

@@ -64,9 +64,9 @@ async def start_manager(directory, provider, max_nodes=3, startup_delay_s=0):
         manager.mirror.close()
 
 
-async def register_agent(provider, node_id, slot_count=2):
+async def register_agent(provider, node_id, slot_count=2, **fields):
     await provider.metadata.put(
-        NODE_PREFIX + node_id, encode_record(NodeRecord(node_id, "", NodeCapacity(slot_count, 1, 1)))
+        NODE_PREFIX + node_id, encode_record(NodeRecord(node_id, "", NodeCapacity(slot_count, 1, 1), **fields))
     )
 
 
@@ -334,3 +334,19 @@ async def test_machine_that_returns_after_its_stop_command_is_drained(tmp_path):
         await register_agent(provider, "node")
         await wait_until_async(lambda: get_states(manager) == {"node": "draining"})
         assert [view.is_draining for view in manager.get_views()] == [True]
+
+
+@pytest.mark.parametrize(("notice_s", "is_urgent"), [(3600, False), (20, True)])
+async def test_drain_is_urgent_only_shortly_before_the_agent_exits(start_pool, notice_s, is_urgent):
+    async with start_pool() as manager:
+        await register_agent(manager._provider, "a", exit_at_s=time.time() + notice_s)
+        await wait_until_async(lambda: manager.get_views()[0].is_draining)
+        assert manager.get_views()[0].is_terminating == is_urgent
+
+
+@pytest.mark.parametrize(("flapping_ids", "is_drained"), [("a", True), ("ayz", False)])
+async def test_flapping_node_is_drained_only_if_a_better_one_exists(start_pool, monkeypatch, flapping_ids, is_drained):
+    monkeypatch.setattr(agent_health, "PARTIAL_FAILURE_TIMEOUT_S", 3600)
+    async with start_pool() as manager:
+        manager.health.record_flapping_nodes(flapping_ids, time.time())
+        assert [(view.is_draining, view.is_terminating) for view in manager.get_views()] == [(is_drained, False)]

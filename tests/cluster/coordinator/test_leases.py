@@ -34,6 +34,7 @@ async def run_member(
         lagging_shards.__contains__,
         lambda: isolation or dict.fromkeys(["first", "second", "failed"], False),
         lambda shard: shard not in empty_shards,
+        lambda _shard: asyncio.sleep(0),
     )
     if members is not None:
         members.append(member)

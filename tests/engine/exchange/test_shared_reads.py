@@ -11,7 +11,6 @@ from streamscale.engine.exchange import shared_reads
 from streamscale.engine.exchange.peers import PeerNetwork
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
-from streamscale.protocol.worker import Deploy
 from streamscale.storage.base import ObjectNotFoundError
 from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import create_credentials
@@ -41,9 +40,8 @@ async def start_workers(store, directory, shares_reads=True):
         )
     addresses = [(slot, network.address) for slot, network in zip(SLOTS, networks, strict=True)]
     assignment = Assignment(1, {"count": SLOTS}, {"count": KEY_GROUPS})
-    deploy = Deploy(1, assignment, addresses, 1, {}, {}, [SEGMENT], [], {}, shares_reads=shares_reads)
     for reader in readers:
-        reader.route_segments(deploy, GRAPH)
+        reader.route_segments([SEGMENT] if shares_reads else [], assignment, dict(addresses), GRAPH)
     return networks, readers
 
 

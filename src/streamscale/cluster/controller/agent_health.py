@@ -15,11 +15,20 @@ class AgentHealth:
         self._agent_ids = agent_ids
         self._unhealthy_at_s: dict[str, float] = {}  # by agent: when it was last released as slow, or reported failed
         self._failed_until_s: dict[str, float] = {}  # by agent, whether it is a node or idle
+        self._flapping_until_s: dict[str, float] = {}  # by node ID; it outlasts the agent's registration
 
     def record_partial_failures(self, node_ids: Collection[str], now_s: float) -> None:
         """Drain and replace nodes that run, but cannot reach the store or a peer."""
         self.record_unhealthy_nodes(node_ids, now_s)
         self._failed_until_s |= {key: now_s + PARTIAL_FAILURE_TIMEOUT_S for key in node_ids if key in self._agent_ids}
+
+    def record_flapping_nodes(self, node_ids: Collection[str], now_s: float) -> None:
+        self.record_unhealthy_nodes(node_ids, now_s)
+        self._flapping_until_s = {key: time_s for key, time_s in self._flapping_until_s.items() if now_s < time_s}
+        self._flapping_until_s |= dict.fromkeys(node_ids, now_s + PARTIAL_FAILURE_TIMEOUT_S)
+
+    def is_flapping(self, node_id: str) -> bool:
+        return time.time() < self._flapping_until_s.get(node_id, 0.0)
 
     def record_unhealthy_nodes(self, node_ids: Collection[str], now_s: float) -> None:
         """Make their agents the last choice of a pool."""

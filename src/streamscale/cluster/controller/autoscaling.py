@@ -104,6 +104,8 @@ class AutoscalingDriver:
                 self._update_view(job, now_s)
             if job.summary and job.summary.failed_nodes:
                 self._nodes.health.record_partial_failures(job.summary.failed_nodes, now_s)
+            if job.summary and job.summary.flapping_nodes:
+                self._nodes.health.record_flapping_nodes(job.summary.flapping_nodes, now_s)
             metrics = job.consume_metrics()
             if not job.awaits_first_metrics(now_s):
                 self.loop.evaluate_job(job.name, metrics, now_s)

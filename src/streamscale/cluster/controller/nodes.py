@@ -1,6 +1,7 @@
 """Requests, adopts and releases nodes. A metadata write precedes each side effect, so a crash leaks no machine."""
 
 import asyncio
+import math
 import time
 from collections.abc import Collection
 from contextlib import suppress
@@ -29,6 +30,8 @@ from streamscale.transport.credentials import Credentials
 LOST_NODE_TIMEOUT_S = 30.0
 # Longer than the lease of an agent's registration, which outlives a failed node.
 SUSPICION_TIMEOUT_S = 8.0
+# Until this long before its agent exits, a node waits for its replacement. Then others take its load, even if busy.
+URGENT_DRAIN_S = 25.0
 RELEASE_RETRY_DELAY_S = 0.5
 # A release that takes longer is waiting for an unreachable agent or for the provider.
 SLOW_RELEASE_S = 1.0
@@ -112,19 +115,26 @@ class NodeManager:
         )
 
     def get_views(self) -> list[NodeView]:
-        return [
-            NodeView(
-                node_id,
-                self.get_capacity(node_id),
-                node_id in self._agents and (node.allocation.state == "ready" or not self._provider.is_pool),
-                node.allocation.requested_at_s,
-                node.allocation.is_draining,
-                self.health.has_partial_failure(node_id)
-                or (node_id in self._agents and self._agents[node_id].is_terminating),
+        views, now_s = [], time.time()
+        # A flapping node is better than none.
+        is_replaceable = any(map(self.health.is_flapping, self.nodes)) and self.get_cluster_settings().can_replace_nodes
+        for node_id, node in self.nodes.items():
+            if node.state in ("lost", "releasing"):
+                continue
+            agent = self._agents.get(node_id)
+            remaining_s = math.inf if agent is None or agent.exit_at_s is None else agent.exit_at_s - now_s
+            is_leaving = remaining_s < math.inf or (is_replaceable and self.health.is_flapping(node_id))
+            views.append(
+                NodeView(
+                    node_id,
+                    self.get_capacity(node_id),
+                    agent is not None and (node.allocation.state == "ready" or not self._provider.is_pool),
+                    node.allocation.requested_at_s,
+                    node.allocation.is_draining or is_leaving,
+                    self.health.has_partial_failure(node_id) or remaining_s <= URGENT_DRAIN_S,
+                )
             )
-            for node_id, node in self.nodes.items()
-            if node.state not in ("lost", "releasing")
-        ]
+        return views
 
     def get_ledger(self) -> list[NodeLedgerEntry]:
         return self.allocations.build_ledger(self.nodes.values())

@@ -43,6 +43,7 @@ class SummaryHeader(msgspec.Struct, gc=False):
     freshness_s: float | None = None
     lost_nodes: tuple[str, ...] = ()
     failed_nodes: tuple[str, ...] = ()
+    flapping_nodes: tuple[str, ...] = ()
     last_rescale: msgspec.Raw = msgspec.Raw()
     events: tuple[msgspec.Raw, ...] = ()
 

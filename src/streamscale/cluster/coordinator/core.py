@@ -15,6 +15,7 @@ from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.job import JobMachine
 from streamscale.cluster.coordinator.nodes import NodeTable
 from streamscale.cluster.coordinator.states import WithAttempt
+from streamscale.cluster.coordinator.transitions import has_stopped
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT, NodeReport, NodeStatus, WorkersSet
 from streamscale.cluster.records import JobRecord, JobSummary
@@ -35,6 +36,7 @@ class CoordinatorCore:
         self.store_errors: dict[str, str] = {}  # by shard: why its log cannot be written
         self.log_errors: dict[str, str] = {}  # by shard: why its log cannot be taken over by any coordinator
         self._shards: dict[str, ShardState] = {}
+        self._suspect_ids: set[str] = set()
         self._due_jobs: dict[str, None] = {}  # an ordered set
         self._timers: list[tuple[float, str]] = []  # a heap; an item counts only if it matches _timer_times_s
         self._timer_times_s: dict[str, float] = {}
@@ -92,7 +94,28 @@ class CoordinatorCore:
     def remove_node(self, node_id: str, now_s: float) -> None:
         self.nodes.remove_node(node_id)
         self.instructions.commands.pop(node_id, None)
-        self._fail_node(node_id, f"node {node_id} was lost", now_s)
+        has_ended_attempt = self._fail_node(node_id, f"node {node_id} was lost", now_s)
+        if has_ended_attempt and not self.nodes.liveness.is_in_grace_period(now_s):
+            self.nodes.flaps.record_loss(node_id, now_s)
+
+    def prepare_for_losses(self, now_s: float) -> None:
+        """Call it at each check of liveness, before its probes. Nodes that fail together take a few to be suspected."""
+        previous, self._suspect_ids = self._suspect_ids, self.nodes.liveness.get_unanswered_suspects()
+        if self._suspect_ids and self._suspect_ids != previous and not self.nodes.liveness.has_unprobed_suspect():
+            for job in self.jobs.values():
+                if not self._suspect_ids.isdisjoint(job.context.workers.reservations):
+                    job.handle_suspected_nodes(self._suspect_ids, now_s)
+
+    def stop_for_handover(self, shard: str, resume_at_s: float) -> None:
+        """Have the shard's jobs commit what they have read, and read no more until resume_at_s."""
+        for name in self.jobs.keys() & self.job_names.get(shard, ()):
+            self.jobs[name].stop_for_handover(resume_at_s)
+            self._due_jobs[name] = None
+
+    def is_ready_for_handover(self, shard: str) -> bool:
+        states = (self.jobs[name].state for name in self.jobs.keys() & self.job_names.get(shard, ()))
+        attempts = (state.attempt for state in states if isinstance(state, WithAttempt))
+        return shard in self.store_errors or all(has_stopped(each) or each.is_stalled() for each in attempts)
 
     def handle_store_probe(self, has_succeeded: bool, now_s: float) -> None:
         """The driver has written to the checkpoint store, because nodes.store_faults.needs_write()."""
@@ -107,8 +130,7 @@ class CoordinatorCore:
     def handle_report(self, node_id: str, report: NodeReport, now_s: float) -> None:
         self.nodes.liveness.record_heartbeat(node_id, now_s)
         if report.status is not None:
-            self.nodes.update_status(node_id, report.status, now_s)
-            self._check_hosted_jobs(node_id, report.status)
+            self._handle_status(node_id, report.status, now_s)
         for event in report.events:
             job = self.jobs.get(event.job)
             if job is None:
@@ -161,10 +183,22 @@ class CoordinatorCore:
     def has_rescaling_job(self, shard: str) -> bool:
         return any(self.records[name][0].rescale for name in self.job_names[shard] if name in self.jobs)
 
-    def _fail_node(self, node_id: str, reason: str, now_s: float) -> None:
-        for name, job in self.jobs.items():
-            if job.handle_node_lost(node_id, reason, now_s):
+    def _handle_status(self, node_id: str, status: NodeStatus, now_s: float) -> None:
+        had_disk_fault, was_vacating = node_id in self.nodes.disk_faults, node_id in self.nodes.vacating_ids
+        self.nodes.update_status(node_id, status, now_s)
+        self._check_hosted_jobs(node_id, status)
+        if status.disk_error and not had_disk_fault:
+            self._fail_node(node_id, f"the disk of node {node_id} has failed: {status.disk_error}", now_s)
+        if status.is_vacating and not was_vacating:
+            for name in self.jobs.keys() & status.jobs.keys():
+                self.jobs[name].handle_vacating_node(node_id, now_s)
                 self._due_jobs[name] = None
+
+    def _fail_node(self, node_id: str, reason: str, now_s: float) -> bool:
+        """Return whether any job had workers on the node."""
+        names = [name for name, job in self.jobs.items() if job.handle_node_lost(node_id, reason, now_s)]
+        self._due_jobs |= dict.fromkeys(names)
+        return bool(names)
 
     def _add_job(self, name: str, now_s: float) -> None:
         record, revision = self.records[name]

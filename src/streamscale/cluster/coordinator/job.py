@@ -12,6 +12,7 @@ from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs.acknowledgements import CheckpointDraft
 from streamscale.cluster.coordinator.epochs.publication_drain import PublicationDrain
+from streamscale.cluster.coordinator.recovery.planned_stop import PlannedStop
 from streamscale.cluster.coordinator.recovery.retries import STABLE_ATTEMPT_S, RetryPolicy
 from streamscale.cluster.coordinator.recovery.trace import RecoveryTrace
 from streamscale.cluster.coordinator.rescaling.planning import AssignmentPlanner
@@ -75,6 +76,7 @@ class JobMachine:
         self._failed_at_s: float | None = None  # the first failure since the last attempt that committed
         self._checkpointed_at_s = context.committed.checkpoint_time_s or now_s
         self._trace: RecoveryTrace | None = None
+        self._planned_stop: PlannedStop | None = None  # until the attempt has ended
         self._reservation_updater = ReservationUpdater(context, now_s)
         self._outcomes = OutcomeReporter(context)
         end_orphaned_rescale(context, "another coordinator took over the job", now_s)
@@ -134,6 +136,20 @@ class JobMachine:
             self._handle_lost_workers(slots, reason, now_s)
         return bool(slots)
 
+    def handle_suspected_nodes(self, node_ids: set[str], now_s: float) -> None:
+        """The job will probably have to leave node_ids within a few seconds."""
+        if isinstance(self.state, WithAttempt) and self.state.attempt.assignment is self.context.deployment.assignment:
+            self._retries.early_restore.start_preload(node_ids | self._retries.select_avoided_nodes(now_s), now_s)
+
+    def handle_vacating_node(self, node_id: str, now_s: float) -> None:
+        if node_id in self._get_node_ids():
+            self.handle_suspected_nodes(self.context.nodes.vacating_ids, now_s)
+        if node_id in self._get_node_ids() or node_id in self.context.workers.reservations:
+            self._planned_stop = self._planned_stop or PlannedStop(f"node {node_id} is about to exit")
+
+    def stop_for_handover(self, resume_at_s: float) -> None:
+        self._planned_stop = PlannedStop("the coordinator has kept the job that it stopped for a handover", resume_at_s)
+
     def handle_hosted_workers(self, node_id: str) -> None:
         """A node reports workers of the job, which it may have kept through a pause or a partition."""
         context = self.context
@@ -172,7 +188,11 @@ class JobMachine:
         is_drain = request is not None and request.is_drain
         if is_drain and isinstance(self.state, Reserving) and (reason := self.state.attempt.describe_stall(now_s)):
             self._apply_event(RescaleFailed(f"the job has stalled: {reason}"), now_s)  # That phase waits for an epoch.
-        while event := poll_state(context, self.state, now_s) or self._plan_recovery(now_s):
+        while (
+            event := self._advance_planned_stop(now_s)
+            or poll_state(context, self.state, now_s)
+            or self._plan_recovery(now_s)
+        ):
             self._apply_event(event, now_s)
         if event := self._plan_rescale(now_s):
             self._apply_event(event, now_s)
@@ -231,7 +251,7 @@ class JobMachine:
             self._failed_at_s = (self._failed_at_s or now_s) if event.is_failure else None
             self._trace = self._trace if event.is_failure else None
             if event.is_failure and isinstance(previous, WithAttempt) and previous.attempt.has_checkpoint:
-                self._trace = RecoveryTrace(self._checkpointed_at_s, context.freshness.covered_until_s, now_s)
+                self._trace = RecoveryTrace(self._checkpointed_at_s, now_s)
             if event.refusing_nodes:
                 self._retries.record_refusals(event.refusing_nodes, event.reason, now_s)
         elif isinstance(state, WithLaunch):
@@ -346,6 +366,11 @@ class JobMachine:
         if now_s >= self._cancel_deadline_s:
             self._drain = None
 
+    def _advance_planned_stop(self, now_s: float) -> Event | None:
+        if isinstance(self.state, Waiting):
+            self._planned_stop = None
+        return self._planned_stop.advance(self.state, now_s) if self._planned_stop else None
+
     def _drain_attempt(self, reason: str, now_s: float) -> None:
         if isinstance(self.state, WithAttempt) and self.context.deployment.publishing_sinks:
             self._drain = PublicationDrain(self.context, self.state.attempt, now_s)
@@ -408,9 +433,7 @@ class JobMachine:
         context.pacer.catch_up.record_commit(context.freshness.covered_until_s, draft.cut_time_s, now_s, target_s)
         self._checkpointed_at_s = now_s
         if trace := self._trace:
-            if line := trace.record_commit(
-                context.freshness.covered_until_s, target_s, context.pacer.is_backlogged, now_s
-            ):
+            if line := trace.record_commit(context.pacer.is_backlogged or self.is_lagging(now_s), now_s):
                 context.log_message(line)
             self._trace = None if trace.is_complete else trace
         if draft.epoch == attempt.restored_epoch + 1:

@@ -5,6 +5,7 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from streamscale.cluster.coordinator.recovery.flapping import FlapDetector
 from streamscale.cluster.coordinator.recovery.liveness import SilenceDetector
 from streamscale.cluster.coordinator.recovery.store_faults import StoreFaultDetector
 from streamscale.cluster.node_protocol import HostedJob, NodeStatus
@@ -22,6 +23,9 @@ class NodeTable:
         self._nodes: dict[str, _Node] = {}
         self._hosts: dict[str, set[str]] = {}  # by job, without empty sets
         self._min_seen_disk_bytes = 0
+        self.disk_faults: dict[str, str] = {}  # NodeStatus.disk_error by node ID
+        self.vacating_ids: set[str] = set()
+        self.flaps = FlapDetector()
         self.liveness = SilenceDetector(now_s)
         self.store_faults = StoreFaultDetector(self.liveness, self._nodes.__len__)
 
@@ -37,9 +41,16 @@ class NodeTable:
         self._remove_host(node_id, self._nodes.pop(node_id).status.jobs)
         self.liveness.remove_node(node_id)
         self.store_faults.remove_node(node_id)
+        self.disk_faults.pop(node_id, None)
+        self.vacating_ids.discard(node_id)
 
     def update_status(self, node_id: str, status: NodeStatus, now_s: float) -> None:
         self.store_faults.record_status(node_id, status.store_error, now_s)
+        self.disk_faults.pop(node_id, None)
+        if status.disk_error:
+            self.disk_faults[node_id] = status.disk_error
+        if status.is_vacating:
+            self.vacating_ids.add(node_id)
         node = self._nodes[node_id]
         self._remove_host(node_id, node.status.jobs.keys() - status.jobs.keys())
         for job in status.jobs:
@@ -47,6 +58,10 @@ class NodeTable:
         node.status, node.resources = status, None
         disk_bytes = status.capacity.disk_bytes
         self._min_seen_disk_bytes = min(self._min_seen_disk_bytes or disk_bytes, disk_bytes)
+
+    def get_faulty_nodes(self) -> set[str]:
+        """Return the nodes that cannot use the checkpoint store or their disks. Each tests that by itself."""
+        return self.store_faults.faults.keys() | self.disk_faults.keys()
 
     def assume_hosted(self, node_id: str, job: str, hosted: HostedJob) -> None:
         """Count a reservation before the agent reports it, so that jobs which recover together spread out."""

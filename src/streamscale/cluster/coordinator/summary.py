@@ -51,6 +51,7 @@ def build_summary(
         rescale=rescale and msgspec.structs.replace(rescale, outcome="in_flight"),
         last_rescale=last_rescale,
         failed_nodes=tuple(sorted(retries.select_avoided_nodes(now_s))),
+        flapping_nodes=tuple(sorted(context.nodes.flaps.get_flapping_nodes(now_s))),
         watermark_lag_s=_get_watermark_lag_s(context, state, now_s),
         watermark_delays=tuple(epochs.watermarks.describe_delays()) if epochs else (),
         late_shares=epochs.late_records.get_late_shares() if epochs else {},

@@ -192,10 +192,15 @@ def poll_state(context: JobContext, state: State, now_s: float) -> Event | None:
         case Switching(attempt=attempt):
             is_done = isinstance(attempt.phase, SwitchComplete)
         case Stopping(attempt=attempt):
-            is_done = attempt.is_stopped() and (attempt.is_stalled() or not attempt.has_unpublished_output())
+            is_done = has_stopped(attempt)
         case Restoring(attempt=attempt):
             is_done = attempt.has_checkpoint
     return PhaseDone() if is_done else None
+
+
+def has_stopped(attempt: Attempt) -> bool:
+    """Return whether the attempt's last checkpoint is committed and, unless a sink is stalled, published."""
+    return attempt.is_stopped() and (attempt.is_stalled() or not attempt.has_unpublished_output())
 
 
 def is_abortable(state: State) -> bool:

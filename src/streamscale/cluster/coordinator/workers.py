@@ -12,6 +12,7 @@ from streamscale.cluster.node_protocol import (
     NodeCommand,
     Relay,
     RelayWithSegments,
+    SegmentCommand,
     SetWorkers,
     WorkerSpec,
     WorkersSet,
@@ -20,7 +21,7 @@ from streamscale.cluster.node_protocol import (
 from streamscale.cluster.records import JobRecord
 from streamscale.graph.assignment import Assignment, Slot, get_slot_shares
 from streamscale.graph.outline import build_graph_outline
-from streamscale.protocol.worker import Deploy, Prefetch, WorkerCommand
+from streamscale.protocol.worker import WorkerCommand
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import WORKER_MEMORY_BYTES
 
@@ -135,7 +136,7 @@ class WorkerSet:
         for node_id, slot_indexes in recipients.items():
             self._send_command(node_id, Relay(self._job, command.attempt, slot_indexes, command))
 
-    def send_segments(self, command: Deploy | Prefetch, segments: Mapping[Slot, list[SegmentRef]]) -> None:
+    def send_segments(self, command: SegmentCommand, segments: Mapping[Slot, list[SegmentRef]]) -> None:
         """Send command to each slot of segments, with that slot's segments."""
         compressed_command = compress_command(command) if segments else b""
         for node_id, slot_indexes in group_by_node(segments).items():

@@ -7,7 +7,7 @@ import asyncio
 import itertools
 import zlib
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -16,7 +16,6 @@ import msgspec
 from streamscale.checkpoint.references import ObjectRange, SegmentRef
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.spec import JobGraph
-from streamscale.protocol.worker import Deploy
 from streamscale.storage.base import ObjectStore, StoreError, merge_ranges
 from streamscale.transport.connection import Connection, ConnectionHandler, FrameHandler
 
@@ -124,15 +123,18 @@ class SharedSegmentReader:
         self._routes: dict[str, list[tuple[ObjectRange, str]]] = {}  # by path: segments, and their servers' addresses
         self._clients: dict[str, _SegmentClient] = {}  # by address
 
-    def route_segments(self, deploy: Deploy, graph: JobGraph) -> None:
+    def route_segments(
+        self, segments: list[SegmentRef], assignment: Assignment, addresses: Mapping[Slot, str], graph: JobGraph
+    ) -> None:
+        """Share the reads of segments with their other owners in assignment, and no others."""
         routes: dict[str, list[tuple[ObjectRange, str]]] = {}
-        addresses = dict(deploy.addresses) if deploy.shares_reads else {}
         served_segments = defaultdict[Slot, list[SegmentRef]](list)
-        for segment in deploy.segments if deploy.shares_reads else ():
-            if slot := _select_server(segment, deploy.assignment, graph.group_names[segment.info.operator]):
+        for segment in segments:
+            slot = _select_server(segment, assignment, graph.group_names[segment.info.operator])
+            if slot is not None and slot in addresses:
                 served_segments[slot].append(segment)
-        for slot, segments in served_segments.items():
-            for location in _select_shared_ranges(segments):
+        for slot, served in served_segments.items():
+            for location in _select_shared_ranges(served):
                 routes.setdefault(location.path, []).append((location, addresses[slot]))
         self._routes, self.counts = routes, ReadCounts()
 

@@ -13,6 +13,7 @@ from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.publishing.publisher import Repetition
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.layout import Rows
+from streamscale.engine.state.preloading import PreloadingReader
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.progress import OperatorMarker
@@ -47,6 +48,7 @@ class WorkerEnvironment:
 
     def __post_init__(self) -> None:
         self.marker = OperatorMarker(self.state_directory)
+        self.preloading_reader = PreloadingReader(self.segment_reader, self.memory_budget.epoch_bytes)
         self.setups = SetupRunner(self.job, self.wake)
 
     def open_store(self, operator_index: int) -> StateStore:
@@ -61,7 +63,7 @@ class WorkerEnvironment:
                 self.graph.key_group_count,
                 self.state_directory,
                 self.disk_quota,
-                self.segment_reader,
+                self.preloading_reader,
                 self.wake,
             )
         return operator.store

@@ -13,6 +13,7 @@ class RestoreMonitor:
         self._environment = environment
         self._attempt = attempt
         self._started_at_s = time.monotonic()
+        self._initial_hit_bytes = environment.preloading_reader.hit_bytes
         self._has_rows = self._is_complete = False
 
     def report_progress(self) -> None:
@@ -20,9 +21,17 @@ class RestoreMonitor:
             return
         self._is_complete = not any(store.is_downloading for store in self._environment.stores.values())
         counts = self._environment.segment_reader.counts
-        if counts.read_bytes and (self._is_complete or not self._has_rows):
+        preloaded_bytes = self._environment.preloading_reader.hit_bytes - self._initial_hit_bytes
+        if (counts.read_bytes or preloaded_bytes) and (self._is_complete or not self._has_rows):
             duration_s = time.monotonic() - self._started_at_s
             self._environment.emit(
-                RestoreProgress(self._attempt, duration_s, counts.request_count, counts.read_bytes, self._is_complete)
+                RestoreProgress(
+                    self._attempt,
+                    duration_s,
+                    counts.request_count,
+                    counts.read_bytes,
+                    self._is_complete,
+                    preloaded_bytes,
+                )
             )
         self._has_rows = True

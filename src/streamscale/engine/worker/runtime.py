@@ -9,6 +9,7 @@ from streamscale.engine.exchange.messages import Handover, LargeChunk, OperatorI
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.state.lent_values import LenderError
 from streamscale.engine.worker.attempt import Attempt
+from streamscale.engine.worker.early_restore import start_preload
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochOverrun
 from streamscale.engine.worker.failures import describe_failure
@@ -27,6 +28,7 @@ from streamscale.protocol.worker import (
     MetricsReport,
     PollSources,
     Prefetch,
+    Preload,
     Printed,
     Progress,
     SetVariables,
@@ -117,6 +119,8 @@ class WorkerRuntime:
                 attempt.start_prefetch(message)
             case CancelPrefetch():
                 attempt.cancel_prefetch()
+            case Preload():
+                start_preload(self._environment, attempt.plan, message)
             case SetVariables():
                 get_context().variables = message.variables
             case MessagesLost() if message.epoch > attempt.committed_epoch:
@@ -129,8 +133,12 @@ class WorkerRuntime:
         self._close_attempt()
         self._attempt_number, self._stall_reason = deploy.attempt, ""
         self._metrics_due_s = time.monotonic() + _METRICS_INTERVAL_S
-        self._bases.add_generation(deploy.attempt, deploy.assignment, dict(deploy.addresses))
-        self._environment.segment_reader.route_segments(deploy, self._environment.graph)
+        addresses, shared_segments = dict(deploy.addresses), deploy.segments if deploy.shares_reads else []
+        self._bases.add_generation(deploy.attempt, deploy.assignment, addresses)
+        self._environment.preloading_reader.stop_preload()
+        self._environment.segment_reader.route_segments(
+            shared_segments, deploy.assignment, addresses, self._environment.graph
+        )
         self._restore_monitor = RestoreMonitor(self._environment, deploy.attempt)
         get_context().variables, get_context().submitted_at_s = deploy.variables, deploy.submitted_at_s
         get_context().submitted_files = deploy.submitted_files

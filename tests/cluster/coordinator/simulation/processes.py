@@ -144,6 +144,8 @@ class SimulatedCoordinator(Process):
     def _run_tick(self):
         for node_id in self.core.nodes.liveness.find_silent_nodes(self.scheduler.now_s):
             self.drop_link(self._links[node_id])
+        self.core.prepare_for_losses(self.scheduler.now_s)
+        self.core.nodes.liveness.plan_probes()
         self._send_summary()
         self.schedule_step(0.25, self._run_tick)
 
@@ -162,6 +164,7 @@ class ModelAgent(Process):
         self.workers = {}
         self.links = {}
         self.refusal = ""
+        self.status_fields = {}  # of NodeStatus
         self._cluster = cluster
         self.reservations = {}
         self._attempt = 0
@@ -238,7 +241,9 @@ class ModelAgent(Process):
 
     def _get_status(self):
         reservations = {index: self.reservations[index] for index in self.workers}
-        return NodeStatus(CAPACITY, {JOB: HostedJob(self._attempt, reservations)} if reservations else {})
+        return NodeStatus(
+            CAPACITY, {JOB: HostedJob(self._attempt, reservations)} if reservations else {}, **self.status_fields
+        )
 
     def _send_heartbeats(self):
         for coordinator in self._cluster.list_coordinators():

@@ -62,6 +62,7 @@ class ModelWorker:
         self.variables = {}
         self.address = f"{slot.node_id}:{slot.index}/{next(data.process_ids)}"
         self.deploy = None  # the latest, as it was received
+        self.preloads = []
         self.bases = DeployBases()
         self._early_commands = []
         self._data = data
@@ -98,6 +99,8 @@ class ModelWorker:
                 self._emit(protocol.Prefetched(self.attempt, command.generation, command.epoch, 3 << 20))
             case protocol.CancelPrefetch():
                 self._next_assignment, self._prefetched = None, defaultdict(list)
+            case protocol.Preload():
+                self.preloads.append(command)
             case protocol.SetVariables():
                 self.variables = command.variables
 

@@ -111,6 +111,17 @@ class SilenceDetector:
             self._nodes[node_id].is_probed = True
         return node_ids
 
+    def get_unanswered_suspects(self) -> set[str]:
+        """Return the nodes that have been probed, and have sent neither a reply nor a heartbeat since."""
+        return {key for key, node in self._suspects.items() if node.is_probed and not node.has_answered_probe}
+
+    def has_unprobed_suspect(self) -> bool:
+        return not all(node.is_probed for node in self._suspects.values())
+
+    def excuse_stall(self, duration_s: float) -> None:
+        """The coordinator has spent duration_s on the suspects, which must not delay their verdict."""
+        self._checked_at_s += min(duration_s, HEARTBEAT_INTERVAL_S)
+
     def find_silent_nodes(self, now_s: float) -> list[str]:
         """Return the nodes to declare lost. Call it every CHECK_INTERVAL_S."""
         stall_s, self._checked_at_s = now_s - self._checked_at_s - CHECK_INTERVAL_S, now_s

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.recovery.assignment import plan_recovery
+from streamscale.cluster.coordinator.recovery.early_restore import EarlyRestore
 from streamscale.cluster.coordinator.recovery.node_faults import NodeFaults
 from streamscale.graph.assignment import Assignment, get_node_ids
 
@@ -24,6 +25,7 @@ class RetryPolicy:
         self.reason = ""  # of the latest failure that delayed a retry
         self.lost_nodes: tuple[str, ...] = ()  # see JobSummary.lost_nodes
         self.node_faults = NodeFaults(context.nodes)
+        self.early_restore = EarlyRestore(context)
         self._context = context
         self._failed_at_s = 0.0
         self._failure_count = 0
@@ -54,7 +56,7 @@ class RetryPolicy:
 
     def select_avoided_nodes(self, now_s: float) -> set[str]:
         """Return the connected nodes on which the job cannot run."""
-        return self.node_faults.select_avoided_nodes(now_s) | self._context.nodes.store_faults.faults.keys()
+        return self.node_faults.select_avoided_nodes(now_s) | self._context.nodes.get_faulty_nodes()
 
     def plan_attempt(self, now_s: float) -> Assignment | None:
         """Return the assignment of the next attempt, or None if the job must wait."""
@@ -63,14 +65,23 @@ class RetryPolicy:
         missing_nodes = {node_id for node_id in node_ids if node_id not in context.nodes}
         if now_s < self.retry_at_s or (missing_nodes and context.nodes.liveness.is_in_grace_period(now_s)):
             return None
+        # No attempt can start on a silent node, and nodes that fail together are declared lost one after another.
+        if not node_ids.isdisjoint(context.nodes.liveness.get_unanswered_suspects()):
+            return None
         avoided_nodes = self.select_avoided_nodes(now_s)
-        assignment = plan_recovery(context, self._refusal_counts, avoided_nodes, now_s)
+        # The job uses these only if it fits nowhere else.
+        unreliable_nodes = context.nodes.vacating_ids | (context.nodes.flaps.get_flapping_nodes(now_s) - node_ids)
+        excluded_nodes = missing_nodes | avoided_nodes | unreliable_nodes | self._refusal_counts.keys()
+        assignment = self.early_restore.take_assignment(excluded_nodes, now_s)
+        if assignment is None and unreliable_nodes:
+            assignment = plan_recovery(context, self._refusal_counts, avoided_nodes | unreliable_nodes, now_s)
+        assignment = assignment or plan_recovery(context, self._refusal_counts, avoided_nodes, now_s)
         if assignment is None and now_s >= max(self._failed_at_s, self.retry_at_s) + REFUSAL_TIMEOUT_S:
-            # Only an attempt shows whether these faults have ended. A node tests the store by itself.
-            nodes_without_store = set(context.nodes.store_faults.faults)
-            if self._refusal_counts or avoided_nodes != nodes_without_store:
+            # Only an attempt shows whether these faults have ended.
+            faulty_nodes = context.nodes.get_faulty_nodes()
+            if self._refusal_counts or avoided_nodes != faulty_nodes:
                 self._refusal_counts.clear()
-                assignment = plan_recovery(context, self._refusal_counts, nodes_without_store, now_s)
+                assignment = plan_recovery(context, self._refusal_counts, faulty_nodes, now_s)
         if assignment is None:
             self.lost_nodes = tuple(sorted(node_ids & {*missing_nodes, *avoided_nodes, *self._refusal_counts}))
         return assignment

@@ -14,15 +14,13 @@ class _Report(NamedTuple):
 class RecoveryTrace:
     """From a failure until the job has caught up. Times count from the last commit before the failure."""
 
-    def __init__(self, committed_at_s: float, covered_until_s: float, now_s: float) -> None:
+    def __init__(self, committed_at_s: float, now_s: float) -> None:
         self.is_complete = False
-        self._origin_s = self._committed_at_s = committed_at_s
-        self._covered_until_s = covered_until_s
+        self._origin_s = committed_at_s
         self._phases = {"detected": now_s}  # the end of each
         self._rows: dict[Slot, _Report] = {}  # each worker's first report
         self._values: dict[Slot, _Report] = {}  # and its last
         self._has_commit = False
-        self._max_lag_s = self._late_s = 0.0
 
     def record_phase(self, name: str, now_s: float) -> None:
         """A later attempt replaces the phases and reports of one that has failed."""
@@ -34,25 +32,19 @@ class RecoveryTrace:
         if progress.is_complete:
             self._values[slot] = _Report(progress, now_s)
 
-    def record_commit(self, covered_until_s: float, target_s: float, is_backlogged: bool, now_s: float) -> str:
+    def record_commit(self, is_behind: bool, now_s: float) -> str:
         """Return a line for the log at an attempt's first commit and once the job has caught up, and else ""."""
-        lag_s = now_s - self._covered_until_s
-        self._max_lag_s = max(self._max_lag_s, lag_s)
-        self._late_s += max(0.0, min(lag_s - target_s, now_s - self._committed_at_s))
-        self._committed_at_s, self._covered_until_s = now_s, covered_until_s
         elapsed_s = now_s - self._origin_s
         if not self._has_commit:
             self._has_commit = True
             phases = ", ".join(f"{name} {time_s - self._origin_s:.2f}" for name, time_s in self._phases.items())
             rows = self._describe_reports("rows loaded", self._rows)
             return f"Recovery, in seconds after the previous commit: {phases}, {rows}first commit {elapsed_s:.2f}"
-        if is_backlogged or lag_s > target_s or len(self._values) < len(self._rows):
+        if is_behind or len(self._values) < len(self._rows):
             return ""
         self.is_complete = True
-        return (
-            f"Catch-up, in seconds after the same commit: {self._describe_reports('values loaded', self._values)}"
-            f"caught up {elapsed_s:.2f}; at most {self._max_lag_s:.1f} s behind, {self._late_s:.1f} s over the target"
-        )
+        values = self._describe_reports("values loaded", self._values)
+        return f"Catch-up, in seconds after the same commit: {values}caught up {elapsed_s:.2f}"
 
     def _describe_reports(self, name: str, reports: dict[Slot, _Report]) -> str:
         if not reports:
@@ -61,9 +53,11 @@ class RecoveryTrace:
         quantiles = " / ".join(f"{times_s[round(each * (len(times_s) - 1))]:.2f}" for each in (0.5, 0.9, 1))
         request_count = sum(report.progress.request_count for report in reports.values())
         read_bytes = sum(report.progress.read_bytes for report in reports.values())
+        preloaded_bytes = sum(report.progress.preloaded_bytes for report in reports.values())
         slot, (last, _) = max(reports.items(), key=lambda item: item[1].received_at_s)
         return (
             f"{name} {quantiles} (50% / 90% / all of {len(reports)} workers, {request_count} requests, "
-            f"{read_bytes / 1e6:.1f} MB; the last, slot {slot.index} of node {slot.node_id}, took "
+            f"{read_bytes / 1e6:.1f} MB, {preloaded_bytes / 1e6:.1f} MB preloaded; "
+            f"the last, slot {slot.index} of node {slot.node_id}, took "
             f"{last.duration_s:.2f} s for {last.request_count} requests and {last.read_bytes / 1e6:.1f} MB), "
         )

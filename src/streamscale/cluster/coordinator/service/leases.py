@@ -7,7 +7,7 @@ when it sees another coordinator's lease or manifest.
 import asyncio
 import math
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 
 import structlog
@@ -31,7 +31,7 @@ CLAIM_DELAY_S = 1.0
 ISOLATED_CLAIM_DELAY_S = 5.0
 # A peer that runs a shard for this long without a lease is cut off from the metadata store, and gets no job changes.
 UNLEASED_PEER_TIMEOUT_S = 15.0
-# Moving a shard rolls its jobs back, so it happens at most this often, and only while membership is stable.
+# Moving a shard restarts its jobs, so it happens at most this often, and only while membership is stable.
 REBALANCE_INTERVAL_S = 5.0
 # The move waits at most this long for the shard's jobs to catch up, and for their rescales, which it would abort.
 MAX_REBALANCE_DELAY_S = 60.0
@@ -57,6 +57,7 @@ class ShardLeases:
         should_delay_move: Callable[[str], bool],
         get_isolation: Callable[[], dict[str, bool]],
         has_jobs: Callable[[str], bool],
+        prepare_move: Callable[[str], Awaitable[None]],
     ) -> None:
         self._metadata = metadata
         self._coordinator_id = coordinator_id
@@ -67,6 +68,7 @@ class ShardLeases:
         self._should_delay_move = should_delay_move
         self._get_isolation = get_isolation
         self._has_jobs = has_jobs
+        self._prepare_move = prepare_move
         self._isolation: dict[str, bool] = {}  # of the registered coordinators among them
         self._changed = asyncio.Event()
         self._coordinators = PrefixMirror(metadata, COORDINATOR_PREFIX, self._handle_membership_change)
@@ -232,6 +234,7 @@ class ShardLeases:
         elif self._exceeds_share(max(1, list(self._isolation.values()).count(is_isolated))):
             shard, revision = max(item for item in self._revisions.items() if self._has_jobs(item[0]))
             if time.monotonic() >= self._rebalance_at_s + MAX_REBALANCE_DELAY_S or not self._should_delay_move(shard):
+                await self._prepare_move(shard)
                 await self._release_shard(shard, revision)
 
     async def _release_shard(self, shard: str, revision: int) -> None:

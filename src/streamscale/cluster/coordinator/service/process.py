@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import signal
 import time
 from contextlib import suppress
 from functools import cache, partial
@@ -36,12 +37,15 @@ from streamscale.transport.endpoints import connect, listen
 _TICKS_PER_S = round(1 / CHECK_INTERVAL_S)
 _STORE_PROBE_TIMEOUT_S = 2.0
 _ABANDONED_CLAIM_TIMEOUT_S = 5.0
+# A shard's jobs wait this long for the last checkpoint of the slowest, and as long again for the shard to move.
+_HANDOVER_TIMEOUT_S = 2.0
+_HANDOVER_POLL_INTERVAL_S = 0.02
 
 logger = structlog.get_logger()
 
 
 async def run_coordinator(config: CoordinatorConfig) -> None:
-    """Run until cancelled."""
+    """Run until cancelled. SIGTERM cancels it once its jobs have committed what they have read."""
     credentials = load_credentials(Path(config.access.credentials_directory))
     store = open_store(config.access.store_url)
     metadata = open_metadata_store(config.access.metadata_url, credentials)
@@ -99,6 +103,7 @@ class _Service:
             lambda shard: self._core.has_lagging_job(shard, self._get_time_s()) or self._core.has_rescaling_job(shard),
             partial(self._peers.get_isolation, config.coordinator_id),
             lambda shard: bool(self._core.job_names.get(shard)),
+            lambda shard: self._prepare_handover([shard]),
         )
         self._runners: dict[str, tuple[ShardRunner, asyncio.Task[None]]] = {}
         self._tasks = asyncio.TaskGroup()
@@ -127,10 +132,28 @@ class _Service:
                 list_standby_shards = partial(self._peers.list_standby_shards, self._config.coordinator_id)
                 tasks.create_task(self._environment.standby.run(list_standby_shards))
                 tasks.create_task(supervise_collector(access.store_url, self._owns_first_shard))
+                tasks.create_task(self._hand_over_on_signal(asyncio.current_task()))
                 await self._drive_core()
         finally:
             self._records.mirror.close()
             listener.close()
+
+    async def _hand_over_on_signal(self, main_task: asyncio.Task[None] | None) -> None:
+        """The other coordinators adopt the shards as soon as their connections to this one close."""
+        terminating = asyncio.Event()
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminating.set)
+        await terminating.wait()
+        await self._prepare_handover(list(self._runners))
+        assert main_task is not None
+        main_task.cancel()
+
+    async def _prepare_handover(self, shards: list[str]) -> None:
+        deadline_s = self._get_time_s() + _HANDOVER_TIMEOUT_S
+        for shard in shards:
+            self._core.stop_for_handover(shard, deadline_s + _HANDOVER_TIMEOUT_S)
+        self._has_events.set()
+        while self._get_time_s() < deadline_s and not all(map(self._core.is_ready_for_handover, shards)):
+            await asyncio.sleep(_HANDOVER_POLL_INTERVAL_S)
 
     def _handle_record(self, record: JobRecord, revision: int) -> None:
         if record.shard not in self._core.job_names:
@@ -257,6 +280,10 @@ class _Service:
             await asyncio.sleep(next_tick_s - time.monotonic())
             for node_id in self._core.nodes.liveness.find_silent_nodes(self._get_time_s()):
                 self._connections.drop_agent(node_id, "no heartbeat")
+            self._core.prepare_for_losses(start_s := self._get_time_s())
+            if self._core.instructions.commands:
+                self._core.nodes.liveness.excuse_stall(self._get_time_s() - start_s)
+                self._has_events.set()
             for node_id in self._core.nodes.liveness.plan_probes():
                 self._tasks.create_task(self._probe_agent(node_id, self._connections.agent_addresses[node_id]))
             if tick % round(HEARTBEAT_INTERVAL_S * _TICKS_PER_S) == 0:
