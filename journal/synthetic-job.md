@@ -57,3 +57,40 @@ such events need a local cluster.
   rates showed at least 4.4 µs with 2,000-byte payloads and 2.1 µs with 200-byte ones, so `sessions` "sized for the
   peak" ran at a utilization of 0.8 instead of 0.75. Constants fitted to those two minima raise that scenario's
   static size from 18 nodes to 19, and leave that of `day.toml` at 17.
+
+## Checking 270 million events
+
+The check of the [full-size run](full-size-baseline.md) took 19 minutes on one core, while 79 store machines waited for it.
+
+| Option | Assessment |
+| --- | --- |
+| Processes, by key | Every re-keying operator would need a shuffle between them: a second engine, which the checker must not resemble. Not built. |
+| A process or thread for each branch | The trunk has every record, so it stays serial. Not built. |
+| **A thread for each chunk of checkpoints** | A chunk waits at each stateful operator until the previous chunk has passed it. The order of all updates is that of one thread, and NumPy releases the GIL. |
+
+Measured on 8 cores of an idle 32-core machine, alternating, with 24 s of the full-size job (36 million events) and without stored output:
+
+| | Wall-clock time | CPU time |
+| --- | --- | --- |
+| One thread | 84, 73, 66 s | 86, 75, 68 s |
+| Eight threads, and a row for each key | 17, 15, 14 s | 82, 89, 77 s |
+
+The memory grew from 4.7 to 8.0 GB. The second change avoids copying an operator's counters whenever a chunk has new keys. Its own gain was not
+measured, and the total CPU time did not fall. Reading and decoding the output parts holds the GIL in part, and was not timed at full size.
+
+Both versions gave the same counts on the stored output of a run with 7.5 million events: none for its own scenario, and 14,743 lost and 1,820,389
+wrong records for a scenario with one selectivity and one state size changed.
+
+## One owner for each key group
+
+The log does not name a segment's writer, and its history drops segments, so the live reader checks each entry. Two segments of one operator and epoch
+may share a key group only where one worker split its rows at 16 MiB: the earlier ends with that key group, and the later starts with it.
+Two owners of adjacent ranges look the same, so the exception applies only if the operator has a segment of at least 1 MiB in that epoch.
+Two owners go unnoticed if only one of them changes the key group in an epoch; the comparison of the output covers that case.
+
+## Per-record functions
+
+Batch operators release the GIL while they spend their cost, which hides what a busy Python function does to a worker's other threads.
+With `per_record`, a `wait` cost calls `usleep` through `ctypes.PyDLL`, which keeps the GIL, in pieces of 2 ms. Another thread then gets the GIL after the switch
+interval, as it does from code that computes, and a slot still needs no core. A sleep for each record would be too short to be accurate.
+The functions themselves take 2 to 3 µs per record (measured).
