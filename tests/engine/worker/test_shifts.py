@@ -66,7 +66,7 @@ class RandomShifts:
         since_epoch = harness.committed_epoch
         self.shift()
         if harness.random.random() < 0.2:
-            self.planner.cancel_rescale()
+            self.planner.end_rescale()
             return harness.cancel_prefetch()
         harness.start_epoch(get_watermark_ms(harness), is_checkpoint=True)
         harness.assignment = target

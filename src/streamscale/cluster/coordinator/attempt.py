@@ -55,6 +55,7 @@ class Attempt:
         self.load_report_epoch = 0  # the latest whose key group loads and sizes have arrived
         self.phase: phases.Phase = phases.Steady()
         self.long_epochs = LongEpochSchedule()
+        self._is_interim_switch = False  # from its scheduling to its commit; see rescaling/interim.py
         self._stall_reasons: dict[Slot, str] = {}
         self._context = context
         self._publications = PublicationQueue(committed.receipts)
@@ -113,7 +114,7 @@ class Attempt:
         return self.has_checkpoint and isinstance(self.phase, phases.Steady)
 
     def allows_prefetch(self) -> bool:
-        return self._committed_epoch >= self.shifts.get_prefetch_epoch()
+        return not self._is_interim_switch and self._committed_epoch >= self.shifts.get_prefetch_epoch()
 
     def is_stalled(self) -> bool:
         """Return whether a worker is retrying a request to a store or a sink."""
@@ -140,8 +141,8 @@ class Attempt:
         self.phase = phases.Steady()
         self._stall_reasons = {slot: reason for slot, reason in self._stall_reasons.items() if slot in self.slots}
 
-    def schedule_switch(self, target: Assignment, handover_since_epoch: int) -> None:
-        self.phase = phases.SwitchScheduled(target, handover_since_epoch)
+    def schedule_switch(self, target: Assignment, handover_since_epoch: int, is_interim: bool) -> None:
+        self.phase, self._is_interim_switch = phases.SwitchScheduled(target, handover_since_epoch), is_interim
 
     def commit_switch(self, deployment: Deployment, rescale: RescaleRecord, now_s: float) -> None:
         """Submit the new generation's first checkpoint in one commit with deployment and rescale."""
@@ -229,7 +230,8 @@ class Attempt:
                 assert draft.generation == self.assignment.generation  # the next rescale waits for this commit
                 self._committed_assignment, self._committed_slots = self.assignment, self.slots
                 if isinstance(self.phase, phases.Committing):
-                    self.phase = phases.Releasing()
+                    self.phase = phases.Steady() if self._is_interim_switch else phases.Releasing()
+                self._is_interim_switch = False
             self._committed_epoch = draft.epoch
             if sinks := self._context.deployment.publishing_sinks:
                 writers = self._committed_assignment.list_subtask_slots()
@@ -317,8 +319,13 @@ class Attempt:
         """A worker adds a partition at once, so it must have received the partition's series."""
         return self.phase.allows_partitions and self.epochs.processed_epoch >= self.shifts.last_source_epoch
 
+    def _allows_shifts(self) -> bool:
+        """An interim switch hands nothing over, so shifts need not wait for its commit."""
+        is_after_interim = self._is_interim_switch and self.phase.has_leaving_workers and not self.is_stopping
+        return self.has_checkpoint and (self.phase.allows_shifts or is_after_interim)
+
     def _needs_checkpoint_for_shift(self, now_s: float) -> bool:
-        if not self.phase.allows_shifts or self._uncommitted_checkpoint_count >= _MAX_SHIFT_CHECKPOINT_COUNT:
+        if not self._allows_shifts() or self._uncommitted_checkpoint_count >= _MAX_SHIFT_CHECKPOINT_COUNT:
             return False
         delays_rescale = self.last_checkpoint_epoch < self.shifts.get_prefetch_epoch()
         return delays_rescale or self.shifts.needs_checkpoint(self._last_checkpoint_s, now_s)
@@ -341,12 +348,13 @@ class Attempt:
         shift: Shift = {}
         continued_loans: Shift = {}
         follows_checkpoint = self.last_checkpoint_epoch == epoch - 1
-        if follows_checkpoint and self.phase.allows_shifts and self.has_checkpoint:
+        if follows_checkpoint and self._allows_shifts():
             shift = self.shifts.plan_shift(epoch, not self.epochs.has_discovered_partitions(), now_s)
         elif isinstance(switch := self.phase, phases.SwitchScheduled) and follows_checkpoint:
             shift, continued_loans = self.shifts.switch_assignment(epoch, switch.assignment, now_s)
             handover_since_epoch, self.phase = switch.handover_since_epoch, phases.Switched()
             self._adopt_assignment(switch.assignment)
+            is_checkpoint |= self._is_interim_switch  # The next epoch can then lend to the new workers.
         is_checkpoint = is_checkpoint or self._needs_checkpoint_for_shift(now_s)
         start = StartEpoch(
             attempt=context.attempt,

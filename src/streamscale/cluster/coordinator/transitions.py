@@ -2,6 +2,7 @@
 
 recovery:         Waiting -> Launching -> Running
 live rescale:     Running -> Reserving -> Prefetching -> Switching -> Running
+large scale-up:   the same, after Reserving -> Prefetching -> Switching -> Reserving for its interim assignment
 restart rescale:  Running -> Reserving -> Stopping -> Relaunching -> Restoring -> Running
 first placement:  Waiting -> Placing -> Launching -> Running
 """
@@ -66,21 +67,27 @@ def _prepare_move(context: JobContext, state: Reserving, _event: PhaseDone, now_
         attempt.stop_after_checkpoint()
         rescale.enter_phase("stop", now_s)
         return Stopping(attempt, rescale)
-    attempt.prepare_rescale(rescale.target)
-    rescale.enter_phase("prefetch", now_s)
-    return Prefetching(attempt, rescale, PrefetchRounds(context, attempt.assignment, rescale.target, now_s))
+    attempt.prepare_rescale(target := rescale.interim or rescale.target)
+    if not rescale.interim:
+        rescale.enter_phase("prefetch", now_s)
+    return Prefetching(attempt, rescale, PrefetchRounds(context, attempt.assignment, target, now_s))
 
 
 def _start_switch(_context: JobContext, state: Prefetching, _event: PhaseDone, now_s: float) -> Switching:
-    state.attempt.schedule_switch(state.rescale.target, state.prefetch.epoch)
-    state.rescale.add_moved_bytes(state.prefetch.get_loaded_bytes())
-    state.rescale.enter_phase("switch", now_s)
+    rescale = state.rescale
+    state.attempt.schedule_switch(rescale.interim or rescale.target, state.prefetch.epoch, bool(rescale.interim))
+    if not rescale.interim:
+        rescale.add_moved_bytes(state.prefetch.get_loaded_bytes())
+        rescale.enter_phase("switch", now_s)
     return Switching(state.attempt, state.rescale)
 
 
-def _commit_switch(_context: JobContext, state: Switching, _event: PhaseDone, now_s: float) -> Running:
+def _commit_switch(_context: JobContext, state: Switching, _event: PhaseDone, now_s: float) -> Running | Reserving:
     attempt, rescale = state.attempt, state.rescale
     assert isinstance(attempt.phase, SwitchComplete)
+    if rescale.interim:
+        rescale.commit_interim(now_s)
+        return Reserving(attempt, rescale)
     rescale.record_handover(attempt.phase.checkpoint)
     rescale.enter_phase("commit", now_s)
     attempt.commit_switch(rescale.deployment, rescale.build_outcome("completed", now_s), now_s)

@@ -131,9 +131,10 @@ class SourceReader:
         return (len(self.partitions) + len(self._tombstones)) / max(1, len(self._names))
 
     def compare_partition_count(self, key_groups: KeyGroupMask) -> float:
-        """Return the ratio of the series that this worker reads to those of key_groups. Each counts as at least 1."""
+        """Return the ratio of the series that this worker reads to those of key_groups, or 0 if those are none."""
         indexes = np.arange(len(self._series)) % len(key_groups)
-        return max(1, len({each.series for each in self.partitions})) / max(1, int(key_groups[indexes].sum()))
+        series_count = int(key_groups[indexes].sum())
+        return len({each.series for each in self.partitions}) / series_count if series_count else 0.0
 
     def discover_partitions(self, is_primary: bool = True) -> list[str]:
         """Return the names of the new partitions that this epoch cannot read. is_primary is true in one worker."""

@@ -109,7 +109,7 @@ def read_source(
 def _compute_load_weight(reader: SourceReader, epoch: Epoch, plan: OperatorPlan) -> float:
     """Partitions are indivisible, so a worker can own far more than its share: one of 15 workers reads 2 of 16."""
     weight = plan.load_weight * (1.0 if plan.owned is plan.assigned else reader.compare_partition_count(plan.assigned))
-    return max(weight, reader.get_partition_fraction() * epoch.plan.count_workers(plan.group))
+    return max(weight, reader.get_partition_fraction() * epoch.plan.count_workers(plan.group)) or 1.0
 
 
 def _count_unread_records(reader: SourceReader) -> int:

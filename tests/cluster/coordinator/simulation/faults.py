@@ -5,12 +5,14 @@ To explore more seeds than the tests do: python -m tests.cluster.coordinator.sim
 
 import sys
 from collections import Counter
+from random import Random
 from unittest import mock
 
 from msgspec.structs import replace
 
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.cluster.coordinator.core import INTERNAL_ERROR
+from streamscale.cluster.coordinator.rescaling import interim
 from streamscale.cluster.records import ProgramRef, get_bounds
 from streamscale.graph.assignment import Slot
 from tests.cluster.coordinator.simulation.cluster import NODE_IDS, SimulatedCluster
@@ -113,11 +115,16 @@ class RandomRun:
         return self.cluster.build_request(placement, new_bounds=new_bounds, mode=mode)
 
 
-def run_random_faults(seed):
+def run_random_faults(seed, has_shifts=False):
     """Raise AssertionError if a promise is broken. Return the commits of the run."""
     # Frequent snapshots make a paused coordinator write entries that were truncated.
-    with mock.patch.object(ShardObjects, "snapshot_interval", 3):
+    with (
+        mock.patch.object(ShardObjects, "snapshot_interval", 3),
+        mock.patch.object(interim, "MIN_SUBTASK_BYTES", 0 if has_shifts else interim.MIN_SUBTASK_BYTES),
+    ):
         run = RandomRun(seed)
+        if has_shifts:
+            run.cluster.data.get_work_s = lambda slot, epoch: Random(f"{slot} {epoch // 8}").choice([0.02, 0.05, 0.5])
         run.run()
     return run.cluster.commits
 
@@ -132,7 +139,7 @@ if __name__ == "__main__":
     totals = Counter()
     for seed in range(int(sys.argv[1]), int(sys.argv[1]) + int(sys.argv[2])):
         try:
-            totals += count_rescales(run_random_faults(seed))
+            totals += count_rescales(run_random_faults(seed, has_shifts=seed % 2))
         except Exception as error:
             error.add_note(f"seed {seed}")
             raise

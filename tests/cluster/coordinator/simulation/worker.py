@@ -12,9 +12,11 @@ import numpy as np
 
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
+from streamscale.graph.shifts import get_owning_workers, index_workers
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.protocol import worker as protocol
 from streamscale.protocol.deploy_bases import DeployBases
+from streamscale.protocol.work_samples import WorkSample, encode_sample
 
 KEY_GROUP_COUNT = 6
 GRAPH = JobGraph(
@@ -42,6 +44,8 @@ class DataPlane:
         self.end_offsets = [0, 0]  # by partition, whose name is its position here
         self.cuts = defaultdict(dict)  # (attempt, epoch) -> partition index -> (events, next offset)
         self.handovers = {}  # (attempt, epoch, key group) -> changes
+        self.transfers = {}  # (attempt, epoch, key group) -> the state that a shift moves
+        self.get_work_s = None  # by slot and epoch, for the work samples. Without it the workers send none.
         self.workers = {}  # by (attempt, slot)
         self.process_ids = itertools.count()
         self.poll_count = 0
@@ -70,7 +74,7 @@ class ModelWorker:
         self._emit = emit
         self._state = {}
         self._assignment = None
-        self._subtask_slots = {}  # by generation
+        self._subtask_slots, self._placements = {}, {}  # by generation
 
     def handle_command(self, command):
         if isinstance(command, protocol.Deploy):
@@ -88,11 +92,14 @@ class ModelWorker:
                 if command.epoch > self._restored_epoch:
                     self._data.announced_commits.add((command.attempt, command.epoch))
                 if command.generation == self._assignment.generation:
-                    self._state = {key_group: self._state[key_group] for key_group in self._list_owned("count")}
+                    kept = {*self._list_owned("count"), *self._shifted_epochs}
+                    self._state = {key_group: each for key_group, each in self._state.items() if key_group in kept}
+                self._committed_epoch = command.epoch
             case protocol.Prefetch():
                 if command.change:
                     self._next_assignment = command.change.apply_to(self._assignment)
                     self.addresses = self.addresses | dict(command.addresses)
+                    self._verify_prefetch()
                 self._load_segments(self._prefetched, command.segments)
                 if command.peer_copy:
                     self._copy_from_peers(command)
@@ -123,6 +130,39 @@ class ModelWorker:
     def _list_owned(self, group):
         return np.flatnonzero(self._assignment.get_owned_mask(group, self._slot)).tolist()
 
+    def _list_held(self, group):
+        index = index_workers(self._assignment.placement[group]).get(self._slot, -1)
+        return np.flatnonzero(self._holders[group] == index).tolist()
+
+    def _reset_holders(self):
+        self._holders = {group: get_owning_workers(self._assignment, group) for group in self._assignment.placement}
+
+    def _apply_shift(self, shift):
+        for group, moves in shift.items():
+            self._holders[group] = moves.apply_to(self._holders[group])
+
+    def _verify_prefetch(self):
+        added = self._next_assignment.get_owned_mask("count", self._slot)
+        for key_group in set(np.flatnonzero(added).tolist()) - set(self._list_owned("count")):
+            is_settled = self._shifted_epochs.get(key_group, 0) <= self._committed_epoch
+            assert is_settled and key_group not in self._list_held("count"), "a prefetch replaces a loan"
+
+    def _shift_key_groups(self, start):
+        """Return the key groups of count that this worker sends and receives."""
+        holders, held = dict(self._holders), set(self._list_held("count"))
+        assert not start.shift or self._started_checkpoint_epoch == start.epoch - 1, "a shift follows no checkpoint"
+        self._apply_shift(start.shift)
+        for group in start.shift:
+            owners = get_owning_workers(self._assignment, group)
+            is_direct = (holders[group] == owners) | (self._holders[group] == owners)
+            assert (is_direct | (holders[group] == self._holders[group])).all(), "a key group moves between borrowers"
+        now_held = set(self._list_held("count"))
+        self._shifted_epochs |= dict.fromkeys(held ^ now_held, start.epoch)
+        if self._next_assignment:
+            added = set(np.flatnonzero(self._next_assignment.get_owned_mask("count", self._slot)).tolist())
+            assert not added & (now_held - held - set(self._list_owned("count"))), "a loan replaces a prefetch"
+        return held - now_held, now_held - held
+
     def _load_segments(self, state, segments):
         for segment in segments:
             for key_group, changes in self._data.segments[segment.location.path].items():
@@ -130,8 +170,8 @@ class ModelWorker:
 
     def _copy_from_peers(self, command):
         for key_group in np.flatnonzero(self._next_assignment.get_owned_mask("count", self._slot)).tolist():
-            owner = self._assignment.placement["count"][self._assignment.get_owners("count")[key_group]]
-            changes = self._data.workers[self.attempt, owner]._state.get(key_group, [])
+            peers = [self._data.workers[self.attempt, slot] for slot in self._assignment.placement["count"]]
+            changes = max([peer._state.get(key_group, []) for peer in peers], key=len)
             epochs = range(command.peer_copy.since_epoch + 1, command.epoch + 1)
             self._prefetched[key_group] += [item for item in changes if item[0] in epochs]
 
@@ -150,7 +190,7 @@ class ModelWorker:
                 self.handle_command(early_command)
 
     def _deploy(self, deploy):
-        local = self._list_owned("count") if self._assignment else []
+        local = set(self._list_owned("count")) - self._shifted_epochs.keys() if self._assignment else []
         self.attempt, self._assignment, self.variables = deploy.attempt, deploy.assignment, deploy.variables
         self._data.workers[self.attempt, self._slot] = self
         state = defaultdict(list)
@@ -162,25 +202,46 @@ class ModelWorker:
         self._offsets = defaultdict(int, deploy.offsets.get("events", {}))
         self._restored_epoch = self._checkpoint_epoch = deploy.epoch
         self._next_assignment, self._prefetched = None, defaultdict(list)
+        self._shifted_epochs, self._committed_epoch, self._started_checkpoint_epoch = {}, deploy.epoch, None
+        self._reset_holders()
         self._epochs, self._output = deque(), []
         self._parts, self._publish_epoch = deque(deploy.unpublished), 0
 
     def _start_epoch(self, start):
         previous, prefetched = None, None
+        is_joining = self._slot not in self._assignment.get_slots()
+        transfers = (set(), set()) if is_joining else self._shift_key_groups(start)
+        self._started_checkpoint_epoch = start.epoch if start.is_checkpoint else None
+        if start.generation == self._assignment.generation and start.new_partitions:
+            has_shift = any("events" in each.shift for each in [start, *(queued[0] for queued in self._epochs)])
+            assert not has_shift, "a partition is added before its series has arrived"
         if start.generation != self._assignment.generation:
             previous, prefetched = self._list_owned("count"), self._prefetched
             self._assignment, self._prefetched = self._next_assignment, defaultdict(list)
             assert self._assignment and start.generation == self._assignment.generation
             self.bases.add_generation(self.attempt, self._assignment, self.addresses)
+            self._next_assignment = None
+            self._reset_holders()
+            self._apply_shift(start.continued_loans)
         self._partitions = list(dict.fromkeys(self._partitions + start.new_partitions.get("events", [])))
         self._subtask_slots[start.generation] = self._assignment.list_subtask_slots()
+        self._placements[start.generation] = self._assignment.placement
         is_member = self._slot in self._assignment.get_slots()
-        owned = (self._list_owned("events"), self._list_owned("count")) if is_member else None
-        self._epochs.append((start, self._partitions, owned, previous, prefetched))
+        owned = (self._list_held("events"), self._list_held("count"), self._list_owned("count")) if is_member else None
+        self._epochs.append((start, self._partitions, owned, previous, prefetched, transfers))
 
-    def _process_epoch(self, start, partitions, owned, previous, prefetched):
+    def _process_epoch(self, start, partitions, owned, previous, prefetched, transfers):
         """Return False if input is missing. Repeating the steps before that point changes nothing."""
         data, key = self._data, (self.attempt, start.epoch)
+        sent, received = transfers
+        while sent:
+            key_group = sent.pop()
+            data.transfers[*key, key_group] = list(self._state[key_group])
+        if any((*key, key_group) not in data.transfers for key_group in received):
+            return False
+        while received:
+            key_group = received.pop()
+            self._state[key_group] = data.transfers.pop((*key, key_group))
         for key_group in previous or ():
             changes = [item for item in self._state[key_group] if item[0] > start.handover_since_epoch]
             data.handovers[*key, key_group] = changes
@@ -191,7 +252,7 @@ class ModelWorker:
             self._cut_partition(start, index, int(partitions[index]), previous is not None) for index in indexes
         ):
             return False
-        added = [] if previous is None else [key_group for key_group in owned[1] if key_group not in previous]
+        added = [] if previous is None else [key_group for key_group in owned[2] if key_group not in previous]
         if len(data.cuts[key]) < len(partitions) or any((*key, each) not in data.handovers for each in added):
             return False
         for key_group in added:
@@ -229,6 +290,8 @@ class ModelWorker:
             indexes = np.array(key_groups, "<u2")
             arrays = indexes, np.ones(len(indexes) * start.reports_loads, "<f4"), self._data.key_group_bytes[indexes]
             done.loads = {"count": protocol.KeyGroupLoad(*(array.tobytes() for array in arrays))}
+        if self._data.get_work_s:
+            done.work_samples = b"".join(self._build_samples(start, len(cuts), len(key_groups)))
         if not start.is_checkpoint:
             return done
         since_epoch = 0 if start.allow_new_bases and start.epoch % 4 == 0 else self._checkpoint_epoch
@@ -249,6 +312,14 @@ class ModelWorker:
             self._parts += done.outputs
             self._output = []
         return done
+
+    def _build_samples(self, start, partition_count, key_group_count):
+        placement, work_s = self._placements[start.generation], self._data.get_work_s(self._slot, start.epoch)
+        for group_index, (group, slots) in enumerate(placement.items()):
+            if self._slot in slots:
+                count = partition_count if group == "events" else key_group_count
+                identity = start.generation, group_index, index_workers(slots)[self._slot]
+                yield encode_sample(WorkSample(*identity, count * work_s, count, 0, 0, 0, 0))
 
     def _publish_part(self, part):
         data, epoch = self._data, part.info.epoch

@@ -1,6 +1,7 @@
 """The phases of an attempt's epochs and checkpoints.
 
 live rescale:  Steady -> Preparing -> SwitchScheduled -> Switched -> SwitchComplete -> Committing -> Releasing -> Steady
+interim:       the same up to Committing -> Steady, before the live rescale
 aborted:       Preparing -> Steady
 end:           Steady, Committing or Releasing -> Draining
 """

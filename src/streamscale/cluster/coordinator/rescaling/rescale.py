@@ -15,6 +15,7 @@ from streamscale.checkpoint.manifest import (
 from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs.acknowledgements import CheckpointDraft
+from streamscale.cluster.coordinator.rescaling.interim import plan_interim_assignment
 from streamscale.cluster.coordinator.rescaling.requests import find_capacity_error, find_disk_error
 from streamscale.cluster.coordinator.rescaling.rescale_outcome import add_output_delay
 from streamscale.cluster.coordinator.rescaling.start_assignment import fit_assignment_to_disks
@@ -92,6 +93,12 @@ class Rescale:
         now_s: float,
     ) -> None:
         self.record = create_rescale_record(context, request, now_s)
+        self.interim: Assignment | None = None  # until its commit is submitted
+        self._interim_generation = 0  # from then on
+        if attempt and mode == "live":
+            self.interim = plan_interim_assignment(attempt.assignment, target, context.measurements.state_bytes)
+        if self.interim:
+            target = msgspec.structs.replace(target, generation=context.allocate_generation())
         self.target = target
         self.deployment = _build_requested_deployment(context, request, target)
         self._context = context
@@ -141,8 +148,20 @@ class Rescale:
     def is_reserved(self) -> bool:
         """Return whether the workers listen, and a running job has measured its state and is ready to move it."""
         attempt = self._attempt
-        is_ready = not attempt or (attempt.load_report_epoch >= self._size_report_epoch and attempt.allows_prefetch())
-        return self._has_workers() and is_ready
+        if attempt is None or self.interim:
+            return self._has_workers()
+        has_sizes = attempt.load_report_epoch >= self._size_report_epoch
+        return self._has_workers() and has_sizes and attempt.allows_prefetch()
+
+    def commit_interim(self, now_s: float) -> None:
+        """The job now has the requested parallelism, so any end of the rescale counts as its completion."""
+        assert self._attempt and self.interim
+        deployment = msgspec.structs.replace(self.deployment, assignment=self.interim)
+        self._interim_generation, self.interim = self.interim.generation, None
+        self._old_reservations = compute_reservations(deployment.assignment, deployment.loads)
+        record = msgspec.structs.replace(self.record, generation=self._interim_generation)
+        self._attempt.commit_switch(deployment, record, now_s)
+        self._size_report_epoch = self._attempt.request_load_report()
 
     def describe_disk_error(self) -> str:
         """Return an empty string unless a running job's state has outgrown the target since the reservation."""
@@ -170,10 +189,15 @@ class Rescale:
     def abort(self, reason: str, now_s: float, outcome: Literal["aborted", "refused"] = "aborted") -> None:
         context = self._context
         if self._attempt:
-            self._attempt.shifts.cancel_rescale()
+            self._attempt.shifts.end_rescale()
         if self._has_requested_workers:
             context.workers.retain_workers(context.attempt, self._old_reservations)
-        context.submit_commit(now_s, rescale=self.build_outcome(outcome, now_s, reason))
+        if self._interim_generation:
+            self._update_record(generation=self._interim_generation)
+            context.log_message(f"the added subtasks keep borrowing their key groups: {reason}")
+            self.complete(now_s)
+        else:
+            context.submit_commit(now_s, rescale=self.build_outcome(outcome, now_s, reason))
 
     def _has_workers(self) -> bool:
         return self._has_requested_workers and not self._context.workers.unanswered_nodes

@@ -46,6 +46,7 @@ class GroupLoans:
         self.excluded_borrowers = owners
         self._order = owners.argsort(kind="stable")
         self._bounds = owners[self._order].searchsorted(np.arange(worker_count + 1))
+        self.is_empty = np.diff(self._bounds) == 0  # by worker: it owns nothing, so it must borrow its whole share
         self.update_shares()
 
     def update_shares(self) -> None:
@@ -100,8 +101,13 @@ class GroupBalancer:
         self._limits = limits
         self._holders = loans.holders.copy()
         self._level = compute_level(loans, costs.recent_loads, limits.loads)
+        self._has_empty_worker = bool(loans.is_empty.any())
         self._threshold = get_overload_threshold(self._level)
-        self._max_load = max(compute_level(loans, costs.worst_loads, limits.worst_loads), _MIN_LEVEL) + _RECEIVER_EXCESS
+        min_level = _MIN_LEVEL
+        if self._has_empty_worker:
+            self._threshold, min_level = self._level * (1 + _MIN_EXCESS), 0.0
+        self._level = max(self._level, min_level)
+        self._max_load = max(compute_level(loans, costs.worst_loads, limits.worst_loads), min_level) + _RECEIVER_EXCESS
 
     def plan_holders(self) -> Holders:
         limits = self._limits
@@ -115,7 +121,7 @@ class GroupBalancer:
     def _relieve_worker(self, worker: int) -> None:
         """Each of the worker's groups gives up the same fraction. Returns come first, since they need no reads."""
         loans, limits = self._loans, self._limits
-        excess = loans.shares[worker] * (1 - max(self._level, _MIN_LEVEL) / limits.loads[worker])
+        excess = loans.shares[worker] * (1 - self._level / limits.loads[worker])
         borrowed = loans.lent_key_groups[self._holders[loans.lent_key_groups] == worker]
         for owner in np.unique(loans.owners[borrowed]).tolist():
             candidates = borrowed[loans.owners[borrowed] == owner]
@@ -141,10 +147,11 @@ class GroupBalancer:
         loans, load = self._loans, self._limits.worst_loads[owner]
         own = loans.get_own_key_groups(owner)
         lent = own[(loans.holders[own] != owner) & (self._holders[own] != owner)]
-        if load + self._costs.worst_loads[owner] * loans.fractions[lent].sum() < self._threshold - _MIN_EXCESS:
+        full_load = load + self._costs.worst_loads[owner] * loans.fractions[lent].sum()
+        if full_load < self._threshold - _MIN_EXCESS and not self._has_empty_worker:
             room = np.inf
-        elif load < max(self._level, _MIN_LEVEL) - _RECALL_MARGIN:
-            room = (max(self._level, _MIN_LEVEL) - load) / self._costs.worst_loads[owner]
+        elif load < self._level - _RECALL_MARGIN:
+            room = (self._level - load) / self._costs.worst_loads[owner]
         else:
             return
         borrowers = np.unique(loans.holders[lent])

@@ -42,6 +42,8 @@ class ShiftPlanner:
         self.last_source_epoch = 0  # that began with a shift of partitions
         self._context = context
         self._source_groups = {context.record.graph.group_names[name] for name in context.record.graph.sources}
+        self._rescale_target: Assignment | None = None
+        self._rescale_epoch = 0
         self._adopt_assignment(assignment, now_s)
 
     def add_samples(self, content: bytes) -> None:
@@ -76,16 +78,13 @@ class ShiftPlanner:
 
     def prepare_rescale(self, target: Assignment) -> None:
         """Keep each key group from the worker that will prefetch it, whose store can have only one copy."""
-        for group, loans in self._loans.items():
-            indexes = index_workers(self._assignment.placement[group])
-            workers = np.array([indexes.get(slot, _NO_WORKER) for slot in target.placement[group]], np.uint16)
-            loans.excluded_borrowers = workers[target.get_owners(group)]
-        self._rescale_epoch = self.last_epoch
+        self._rescale_target, self._rescale_epoch = target, self.last_epoch
+        self._exclude_borrowers(target)
 
-    def cancel_rescale(self) -> None:
+    def end_rescale(self) -> None:
         for loans in self._loans.values():
             loans.excluded_borrowers = loans.owners
-        self._rescale_epoch = 0
+        self._rescale_target, self._rescale_epoch = None, 0
 
     def get_prefetch_epoch(self) -> float:
         """Return the epoch that must be committed before a prefetch may replace the copies of earlier loans."""
@@ -97,7 +96,7 @@ class ShiftPlanner:
     def switch_assignment(self, epoch: int, target: Assignment, now_s: float) -> tuple[Shift, Shift]:
         """Return the shift that precedes the handovers, and the loans that continue in target.
 
-        A loan continues if its owner stays the same, and its borrower stays in the group.
+        A loan continues if its owner stays the same, and its borrower stays in the group and already owned state.
         """
         returns, kept = {}, {}
         for group, loans in self._loans.items():
@@ -106,13 +105,18 @@ class ShiftPlanner:
                 slots = index_workers(self._assignment.placement[group])
                 workers = np.array([indexes.get(slot, _NO_WORKER) for slot in slots], np.uint16)
                 owners, holders = get_owning_workers(target, group), workers[loans.holders]
-                is_kept = (workers[loans.owners] == owners) & (holders != _NO_WORKER)
+                is_kept = (workers[loans.owners] == owners) & (holders != _NO_WORKER) & ~loans.is_empty[loans.holders]
                 returns[group] = np.where(is_kept, loans.holders, loans.owners)
                 kept[group] = np.where(is_kept, holders, owners)
         shift, previous_costs = self._apply_holders(epoch, returns), self._costs
         self._adopt_assignment(target, now_s)
         self._costs.inherit_averages(previous_costs)
-        return shift, self._apply_holders(epoch, kept)
+        continued_loans = self._apply_holders(epoch, kept)
+        if self._rescale_target and self._rescale_target.generation != target.generation:
+            self._exclude_borrowers(self._rescale_target)
+        else:
+            self.end_rescale()
+        return shift, continued_loans
 
     def _adopt_assignment(self, assignment: Assignment, now_s: float) -> None:
         self._assignment = assignment
@@ -121,10 +125,16 @@ class ShiftPlanner:
             group: GroupLoans(get_owning_workers(assignment, group), len(set(slots)))
             for group, slots in assignment.placement.items()
         }
-        self._rescale_epoch = 0
-        self._updated_at_s = now_s
+        self._has_empty_worker = any(loans.is_empty.any() for loans in self._loans.values())
+        self._updated_at_s = -math.inf
         self._has_estimates = self._has_current_fractions = False
         self._is_shift_useful = True
+
+    def _exclude_borrowers(self, target: Assignment) -> None:
+        for group, loans in self._loans.items():
+            indexes = index_workers(self._assignment.placement[group])
+            workers = np.array([indexes.get(slot, _NO_WORKER) for slot in target.placement[group]], np.uint16)
+            loans.excluded_borrowers = workers[target.get_owners(group)]
 
     def _update_estimates(self, now_s: float) -> bool:
         """Return whether there may be anything to shift."""
@@ -135,7 +145,7 @@ class ShiftPlanner:
         is_busy = self._costs.get_max_busy_fraction() >= MIN_OVERLOAD * (
             0.5 if self._context.pacer.is_backlogged else 1
         )
-        if not (is_busy or self.count_lent_key_groups()):
+        if not (is_busy or self._has_empty_worker or self.count_lent_key_groups()):
             self._is_shift_useful = True
             return False
         if not self._has_current_fractions:

@@ -1,0 +1,29 @@
+"""The interim assignment of a scale-up, whose added subtasks own nothing. See journal/shifts.md.
+
+It takes effect without a transfer. Shifts then lend key groups to the new workers, while they prefetch their own.
+"""
+
+from collections.abc import Mapping
+
+from streamscale.graph.assignment import Assignment
+
+# With less state in each subtask, a prefetch is about as fast as another switch.
+MIN_SUBTASK_BYTES = 16 << 20
+
+
+def plan_interim_assignment(
+    current: Assignment, target: Assignment, state_bytes: Mapping[str, int]
+) -> Assignment | None:
+    """Return an assignment with the parallelism and generation of target, or None if it is impossible or useless."""
+    placement, has_large_state = {}, False
+    for group, slots in current.placement.items():
+        added_count, used = len(target.placement[group]) - len(slots), set(slots)
+        added = [slot for slot in dict.fromkeys(target.placement[group]) if slot not in used]
+        if not 0 <= added_count <= len(added):
+            return None
+        placement[group] = (*slots, *added[:added_count])
+        has_large_state |= added_count > 0 and state_bytes.get(group, 0) >= MIN_SUBTASK_BYTES * len(placement[group])
+    if not has_large_state:
+        return None
+    shares = {group: each for group, each in current.shares.items() if placement[group] == current.placement[group]}
+    return Assignment(target.generation, placement, current.owners, shares, current.node_speeds)

@@ -1,0 +1,39 @@
+"""Seeded interleavings of shifts with rescales, takeovers and lost workers."""
+
+from collections import Counter
+
+import pytest
+
+from streamscale.cluster.coordinator.attempt import Attempt
+from streamscale.cluster.coordinator.rescaling.rescale import Rescale
+from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
+from tests.cluster.coordinator.simulation.faults import run_random_faults
+
+
+def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
+    counts, start_epoch, abort = Counter(), Attempt._start_epoch, Rescale.abort
+
+    def count_shifts(attempt, now_s):
+        start_epoch(attempt, now_s)
+        start = attempt.epochs._open[attempt.epochs.started_epoch].start
+        counts.update((type(attempt.phase).__name__, group) for group in start.shift)
+        counts["continued loans"] += bool(start.continued_loans)
+
+    def count_aborts(rescale, *arguments):
+        counts["abort after an interim assignment"] += bool(rescale._interim_generation)
+        abort(rescale, *arguments)
+
+    monkeypatch.setattr(Attempt, "_start_epoch", count_shifts)
+    monkeypatch.setattr(Rescale, "abort", count_aborts)
+    for seed in range(1000, 1060):
+        print(f"seed {seed}")
+        run_random_faults(seed, has_shifts=True)
+    phases = {(phase, group) for phase in ("Steady", "Preparing", "Switched") for group in ("events", "count")}
+    assert (+counts).keys() >= {*phases, "continued loans", "abort after an interim assignment"}
+
+
+def test_prefetch_that_does_not_wait_for_returns_breaks_the_protocol(monkeypatch):
+    monkeypatch.setattr(ShiftPlanner, "get_prefetch_epoch", lambda _: 0)
+    with pytest.raises(AssertionError, match="a prefetch replaces a loan"):
+        for seed in range(1000, 1300):
+            run_random_faults(seed, has_shifts=True)
