@@ -1,0 +1,78 @@
+"""Shifts between real workers: one subtask is slow, and every output record is verified."""
+
+import os
+import signal
+
+from tests.support import counting_job
+from tests.support.cluster import (
+    COUNTING_JOB_FILE,
+    EventLog,
+    OutputReader,
+    rescale_and_wait,
+    start_cluster,
+    submit_file,
+    verify_counts,
+    wait_for_state,
+)
+from tests.support.waiting import wait_until
+
+RATE = 600
+# Subtask 0 could handle only half of its records. The values are too large for their rows.
+OPERATORS = """
+import os
+
+def count_record(record, key_context):
+    subtask = context.subtask_indexes["count"][0]
+    time.sleep(0.01 if subtask == 0 else 0.0003)
+    key_context.state = [*(key_context.state or range(1000, 1100)), record["event"]]
+    yield {**record, "count": len(key_context.state) - 100, "subtask": subtask, "pid": os.getpid(),
+           "execution": [context.attempt, context.generation]}
+
+job = Job("counter", key_groups=64)
+job.source("events", EventSource()).process("count", count_record, state=list[int], min_parallelism=3).sink("output")
+"""
+
+
+def wait_for_loan(output):
+    """Return a record of a key that moved away from subtask 0 without a rescale or a rollback, and its predecessor."""
+    start_index = len(output.read_records())
+
+    def find_loan():
+        latest = {}
+        for record in output.read_records()[start_index:]:
+            previous = latest.get(key := record["event"] % counting_job.KEY_COUNT, record)
+            if previous["execution"] == record["execution"] and previous["subtask"] == 0 != record["subtask"]:
+                return previous, record
+            latest[key] = record
+        return None
+
+    return wait_until(find_loan, timeout_s=120, description="a key of subtask 0 to move")
+
+
+def test_slow_subtask_lends_key_groups_through_crashes_a_rescale_and_without_a_controller(tmp_path):
+    job_file = tmp_path / "job.py"
+    job_file.write_text(COUNTING_JOB_FILE.read_text().partition("\njob = ")[0] + OPERATORS)
+    log = EventLog(tmp_path / "events.json")
+    with start_cluster(tmp_path, max_nodes=4) as cluster:
+        client = cluster.create_client()
+        name = submit_file(client, job_file, {"log": str(log.path)})
+        client.update_settings(name, {"paused": True})
+        wait_for_state(client, name)
+        output = OutputReader(client, name, "output")
+        log.append_events(counting_job.KEY_COUNT)
+        wait_until(lambda: len(output.read_records()) == counting_job.KEY_COUNT)
+        log.set_rate(RATE)
+
+        lender_record, _ = wait_for_loan(output)
+        os.kill(lender_record["pid"], signal.SIGKILL)
+        wait_until(lambda: output.read_records()[-1]["execution"] > lender_record["execution"])
+        wait_for_loan(output)
+        rescale_and_wait(client, name, {"count": 4})
+        for controller in cluster.controllers:
+            controller.kill()
+        os.kill(output.read_records()[-1]["pid"], signal.SIGKILL)
+        wait_for_loan(output)
+
+        log.set_rate(0)
+        wait_until(lambda: len(output.read_records()) >= log.count_events(), timeout_s=120)
+        verify_counts(output.read_records(), log.count_events())
