@@ -200,6 +200,9 @@ class StateStore(StateAccess):
 
     def drop_unowned(self) -> None:
         """Free the key groups that were handed over. The work continues in poll()."""
+        if self._undo_log.checkpoint_epoch < self._committed_epoch:
+            # The operator has left this worker, so no checkpoint has closed the changes of its last returned loans.
+            self._undo_log.clear(self._undo_log.checkpoint_epoch)
         self._queue_drop(~self._owned & (self._acquired_epochs != _NEVER) & (self._loans.lent_epochs == 0))
 
     def lend_key_groups(self, key_groups: KeyGroupMask) -> Loan:

@@ -1,0 +1,21 @@
+import numpy as np
+
+from tests.engine.state.cluster import KEY_GROUP_COUNT, NO_BORROWER
+
+
+def test_store_that_left_after_a_return_frees_its_rows_once(cluster):
+    cluster.run_checkpoint(range(100))
+    cluster.shift_key_groups(np.where(cluster.owners == 0, 1, NO_BORROWER))
+    cluster.run_checkpoint(range(200))
+    owners, leaving = np.maximum(cluster.owners, 1), cluster.stores[0]
+    cluster.shift_key_groups(np.full(KEY_GROUP_COUNT, NO_BORROWER))
+    cluster.skip_prefetch(owners)
+    cluster.switch_owners(owners, 0)
+    leaving.checkpoint = lambda *_: iter(())  # A worker checkpoints only the operators that it runs.
+    cluster.run_checkpoint(range(200))
+    leaving.drop_unowned()
+    cluster.poll_until(lambda: not leaving.poll())
+    cluster.restore(owners)
+    assert leaving._table.row_count == 0
+    cluster.restore(np.zeros(KEY_GROUP_COUNT, int))
+    cluster.verify_state()
