@@ -89,6 +89,7 @@ class ShiftModel:
             committed=SimpleNamespace(partitions={}),
             nodes=UnlimitedNodes(),
             pacer=self._pacer,
+            log_message=lambda _: None,
         )
         self.planner = ShiftPlanner(context, assignment, 0.0)
         self.moved_count = self.checkpoint_count = 0

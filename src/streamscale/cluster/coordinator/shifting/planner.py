@@ -33,6 +33,7 @@ _MAX_TRANSFER_FRACTION = 0.1
 _DEFAULT_TRANSFER_BYTES_PER_S = 100e6
 # Of a node's unreserved disk, for all values of the key groups that this job's workers borrow there.
 _FREE_DISK_FRACTION = 0.5
+_LOG_INTERVAL_S = 10.0
 _NO_WORKER = np.iinfo(np.uint16).max
 
 
@@ -42,6 +43,7 @@ class ShiftPlanner:
         self.last_source_epoch = 0  # that began with a shift of partitions
         self._context = context
         self._source_groups = {context.record.graph.group_names[name] for name in context.record.graph.sources}
+        self._unlogged_move_count, self._log_due_s = 0, now_s
         self._rescale_target: Assignment | None = None
         self._rescale_epoch = 0
         self._adopt_assignment(assignment, now_s)
@@ -74,7 +76,11 @@ class ShiftPlanner:
             self._is_shift_useful = bool(targets)
         else:
             self._is_shift_useful = True
-        return self._apply_holders(epoch, targets)
+        shift = self._apply_holders(epoch, targets)
+        self._unlogged_move_count += sum([len(moves.key_groups) // 2 for moves in shift.values()])
+        if self._unlogged_move_count and now_s >= self._log_due_s and self._has_estimates:
+            self._log_moves(now_s)
+        return shift
 
     def prepare_rescale(self, target: Assignment) -> None:
         """Keep each key group from the worker that will prefetch it, whose store can have only one copy."""
@@ -129,6 +135,16 @@ class ShiftPlanner:
         self._updated_at_s = -math.inf
         self._has_estimates = self._has_current_fractions = False
         self._is_shift_useful = True
+
+    def _log_moves(self, now_s: float) -> None:
+        costs, loads = self._costs, self._sum_by_slot(self._costs.estimate_group_loads()[0])
+        self._context.log_message(
+            f"shifts moved {self._unlogged_move_count} key groups, and {self.count_lent_key_groups()} are lent; "
+            f"the median load is {np.median(loads):.2f}, and the highest {loads.max():.2f} on node "
+            f"{costs.slots[int(loads.argmax())].node_id}; "
+            f"transfers take up to {costs.get_transfer_fractions().max():.1%}"
+        )
+        self._unlogged_move_count, self._log_due_s = 0, now_s + _LOG_INTERVAL_S
 
     def _exclude_borrowers(self, target: Assignment) -> None:
         for group, loans in self._loans.items():
