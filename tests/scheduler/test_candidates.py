@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from streamscale.graph.assignment import Slot, get_node_ids, get_parallelism, has_repeated_slot
 from streamscale.graph.fitting import DISK_FILL_LIMIT
-from streamscale.scheduler.candidates import SearchOptions, list_candidates
+from streamscale.scheduler.candidates import SearchOptions, iterate_candidates
 from streamscale.scheduler.demand import (
     GroupDemand,
     WeightedPlacement,
@@ -40,7 +40,7 @@ def test_slow_node_of_a_wide_job_sheds_load_without_a_change_of_placement():
     ledger, demand, current = create_deep_job(200)
     ledger.set_speeds({"n7": 0.5})
     ledger.set_footprints("job", {})
-    candidates = list_candidates(ledger, demand, current, SearchOptions(keeps_nodes=True))
+    candidates = list(iterate_candidates(ledger, demand, current, SearchOptions(keeps_nodes=True)))
     [result] = [each.weighted for each in candidates if "n7" in get_node_ids(each.weighted.placement)]
     assert result.placement == current.placement
     assert result.shares.keys() == {
@@ -80,7 +80,9 @@ def test_random_rescales_exceed_no_worker_node_disk_or_memory(seed, speed_range)
 
 def test_scale_down_whose_state_fits_on_no_node_has_no_placement():
     current = WeightedPlacement({"group": (Slot("n0", 0), Slot("n1", 0))})
-    assert list_candidates(create_ledger(2), {"group": GroupDemand(1, 1.0, 1200)}, current, SearchOptions()) == []
+    assert (
+        list(iterate_candidates(create_ledger(2), {"group": GroupDemand(1, 1.0, 1200)}, current, SearchOptions())) == []
+    )
 
 
 def test_scale_down_moves_a_subtask_whose_disk_cannot_hold_its_larger_share():
@@ -94,5 +96,5 @@ def test_small_job_gets_one_worker_on_the_least_loaded_node_of_a_full_cluster():
     for job, reserved_slots in (("first", 2.0), ("second", 1.999)):
         apply_placement(ledger, job, {"group": GroupDemand(2, reserved_slots)})
     demand = dict.fromkeys("ab", GroupDemand(1, 0.1))
-    candidates = list_candidates(ledger, demand, WeightedPlacement({}), SearchOptions())
+    candidates = list(iterate_candidates(ledger, demand, WeightedPlacement({}), SearchOptions()))
     assert min(candidates, key=lambda each: each.peak_load).weighted.placement == dict.fromkeys("ab", (Slot("n1", 0),))

@@ -4,7 +4,7 @@ import pytest
 
 from streamscale.errors import InvalidInputError
 from streamscale.graph.assignment import has_repeated_slot
-from streamscale.scheduler.candidates import SearchOptions, list_candidates
+from streamscale.scheduler.candidates import SearchOptions, iterate_candidates
 from streamscale.scheduler.demand import (
     WORKER_MEMORY_BYTES,
     GroupDemand,
@@ -30,7 +30,7 @@ def find_placement(ledger, job, demand, current, **options):
     """Return the candidate on the fewest nodes that overloads no worker, or None."""
     footprints = ledger.get_footprints(job)
     ledger.set_footprints(job, {})
-    candidates = list_candidates(ledger, demand, current, SearchOptions(max_load=1.0, **options))
+    candidates = list(iterate_candidates(ledger, demand, current, SearchOptions(max_load=1.0, **options)))
     ledger.set_footprints(job, footprints)
     candidates = [each for each in candidates if not has_repeated_slot(each.weighted.placement)]
     return min(candidates, key=lambda each: each.held_slots).weighted if candidates else None

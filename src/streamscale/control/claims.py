@@ -16,6 +16,7 @@ MIN_CLAIM_S = 2.0  # about two evaluations of a job
 @dataclass(slots=True)
 class _Claim:
     renewed_at_s: float  # when the job became late, or last asked for more capacity
+    awaited_at_s: float = -math.inf  # when it last had a pending move, or could not have one
     required_slots: float = 0.0  # the job's total, as of its last usable decision
     awaited_slots: float = 0.0  # of the empty and new nodes of its last pending move
 
@@ -51,13 +52,13 @@ class Claims:
             job, claim = cycle.jobs[name], self._claims.setdefault(name, _Claim(now_s))
             is_deciding = job.view.is_running and not job.view.pending_placement and not job.lacks_metrics
             self._update_claim(cycle, job, claim, is_deciding)
-            is_late, age_s = name in self.late_jobs, now_s - claim.renewed_at_s
-            if age_s >= (timeout_s if is_late or not is_deciding else MIN_CLAIM_S):
-                if not is_late:
-                    del self._claims[name]
-                continue
-            if is_deciding and age_s >= MIN_CLAIM_S:
+            is_late, is_expired = name in self.late_jobs, now_s - claim.renewed_at_s >= timeout_s
+            if now_s - claim.awaited_at_s >= MIN_CLAIM_S:
                 claim.awaited_slots = 0.0
+            if not is_late and (is_expired or not claim.awaited_slots):
+                del self._claims[name]
+            if is_expired:
+                continue
             held_slots = _sum_held_slots(cycle, name)
             missing_slots = usable_slots = 0.0
             if is_late and job.is_automatic and job.decision and not job.decision.is_limited:
@@ -85,6 +86,8 @@ class Claims:
                     if len(each.footprints) == 1 and each.node_id not in own_ids
                 ]
             )
+        if name in cycle.pending or not is_deciding:
+            claim.awaited_at_s = cycle.now_s
         if name in cycle.underprovisioned_jobs:
             claim.renewed_at_s = cycle.now_s
 

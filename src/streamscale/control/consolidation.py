@@ -67,7 +67,7 @@ class SurplusObserver:
             else:
                 failure_count += 1
                 self._retry_at_s[jobs[0]] = cycle.now_s + jobs_horizon_s / 4
-            if emptied_count == max_count or failure_count == MAX_FAILED_SEARCH_COUNT:
+            if emptied_count == max_count or failure_count == MAX_FAILED_SEARCH_COUNT or cycle.postpone_search():
                 break
         return emptied_count > 0
 

@@ -17,6 +17,10 @@ from streamscale.scheduler.demand import JobDemand, WeightedPlacement, get_footp
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
 
+# A cycle starts no search for another job once its searches have cost this much. The others follow in the next cycles.
+MAX_SEARCH_COST_S = 0.25
+_MIN_PHASE_COST_S = 0.05  # that each kind of move gets even so
+
 
 class Move(msgspec.Struct, frozen=True):
     """A change of a job's size or location that does not have a placement yet."""
@@ -29,6 +33,8 @@ class Move(msgspec.Struct, frozen=True):
     evicted_slots: Collection[Slot] = ()
     max_load: float = math.inf  # no worker or node of the job may be reserved to more
     rebalance_groups: tuple[str, ...] = ()
+    max_duration_s: float = math.inf  # of its first rescale
+    is_resumable: bool = True  # False if its observer must see the cause in every cycle
 
 
 class PlacedMove(NamedTuple):
@@ -67,12 +73,19 @@ class Cycle:
         self.underprovisioned_jobs: set[str] = set()  # they lack what they need to stay fresh, even with new nodes
         self.remaining_start_count = max_start_count
         self.deferred_starts: list[ManagedJob] = []  # beyond max_start_count
+        self.has_postponed_search = False
+        self.postponed_resizes: set[str] = set()
         self._new_node_ids: list[str] = []
+        self._max_search_cost_s = ledger.search_cost_s + MAX_SEARCH_COST_S
 
     @cached_property
     def used_slot_count(self) -> int:
         """The slots of all nodes in use."""
         return sum(node.capacity.slot_count for node in self.ledger.nodes.values() if node.is_in_use)
+
+    @cached_property
+    def has_empty_node(self) -> bool:
+        return not all(node.footprints for node in self.ledger.nodes.values())
 
     @property
     def is_full(self) -> bool:
@@ -84,6 +97,16 @@ class Cycle:
         """The slot seconds that are billed for a node before it is of use, or before it can be released again."""
         settings = self.settings
         return settings.node_capacity.slot_count * max(settings.node_startup_s, settings.min_billing_s)
+
+    def postpone_search(self) -> bool:
+        """Return whether a search that would start now must wait for a later cycle."""
+        is_postponed = self.ledger.search_cost_s >= self._max_search_cost_s
+        self.has_postponed_search |= is_postponed
+        return is_postponed
+
+    def begin_phase(self) -> None:
+        """Call it before another kind of move is planned, so that a surge of the earlier kinds does not starve it."""
+        self._max_search_cost_s = max(self._max_search_cost_s, self.ledger.search_cost_s + _MIN_PHASE_COST_S)
 
     def get_interim_horizon_s(self, job: ManagedJob) -> float:
         """Return for how long a move on the ready nodes would serve job until its new nodes are due."""
@@ -104,7 +127,7 @@ class Cycle:
         return [self.jobs[name] for name in node.footprints]
 
     def is_draining(self, job: ManagedJob) -> bool:
-        nodes = (self.ledger.nodes.get(node_id) for node_id in get_node_ids(job.current.placement))
+        nodes = (self.ledger.nodes.get(node_id) for node_id in job.current.layout.node_ids)
         return any(node and node.is_cordoned for node in nodes)
 
     def is_movable(self, job: ManagedJob, is_drain: bool = False) -> bool:
@@ -112,7 +135,7 @@ class Cycle:
         return job.can_rescale(self.now_s, is_drain) and name not in self.pending and name not in self.accepted
 
     def is_ready(self, weighted: WeightedPlacement) -> bool:
-        nodes = [self.ledger.nodes.get(node_id) for node_id in get_node_ids(weighted.placement)]
+        nodes = [self.ledger.nodes.get(node_id) for node_id in weighted.layout.node_ids]
         return all(node and node.is_ready and not node.is_cordoned for node in nodes)
 
     def add_move(self, placed: PlacedMove, must_wait: bool = False) -> None:
@@ -144,7 +167,7 @@ class Cycle:
     def release_pending_moves(self) -> tuple[set[str], int]:
         """Return the IDs of the existing nodes that only pending moves use, and the number of new nodes they use."""
         pending, self.pending = self.pending, {}
-        used_node_ids = {node_id for placed in pending.values() for node_id in get_node_ids(placed.steps[-1].placement)}
+        used_node_ids = {node_id for placed in pending.values() for node_id in placed.steps[-1].layout.node_ids}
         for name in pending:
             self.update_footprints(name)
         for node_id in self._new_node_ids:
@@ -184,8 +207,9 @@ class Cycle:
 
     def add_node(self) -> LedgerNode | None:
         """Add a node that could be requested to the ledger, unless the cluster is at max_nodes."""
-        if len(self.ledger.nodes) >= self.settings.max_nodes:
-            return None
+        return None if self.is_full else self.add_hypothetical_node()
+
+    def add_hypothetical_node(self) -> LedgerNode:
         self._new_node_ids.append(f"<new node {len(self._new_node_ids)}>")
         node = self.ledger.add_node(self._new_node_ids[-1], self.settings.node_capacity, is_ready=False)
         node.is_hypothetical = True

@@ -56,7 +56,12 @@ class SlowNodeObserver:
 
 def reserve_replacement(cycle: Cycle, job: ManagedJob) -> None:
     """Request nodes for subtasks on lost nodes. The coordinator moves them, and may find no capacity elsewhere."""
-    if job.view.placement and not job.view.is_running:
+    if (
+        job.view.placement
+        and not job.view.is_running
+        and job.view.name not in cycle.pending
+        and not cycle.postpone_search()
+    ):
         reconcile_moves(cycle, [Move(job, "drain", "A node was lost.", job.demand)])
 
 
@@ -74,6 +79,8 @@ def _drain_node(cycle: Cycle, node: LedgerNode, is_terminating: bool) -> None:
     """A terminating node may stop before its replacement is ready, so its load moves at once if others can carry it."""
     reason = f"Node {node.node_id} is being drained."
     for job in cycle.list_jobs(node):
+        if cycle.postpone_search():
+            return
         if cycle.is_movable(job, is_drain=True):
             _require_move(cycle, Move(job, "drain", reason, job.demand, max_load=job.overload_limit))
         if is_terminating and job.can_rescale(cycle.now_s, is_drain=True) and job.view.name not in cycle.accepted:

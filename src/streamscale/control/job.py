@@ -19,6 +19,7 @@ from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
 from streamscale.graph.assignment import Slot, get_node_ids, get_parallelism, has_repeated_slot
 from streamscale.graph.fitting import count_subtasks_for_key_groups, count_subtasks_for_state, is_group_divisible
+from streamscale.graph.transfer import MAX_BUSY_FRACTION
 from streamscale.scheduler.demand import (
     Footprint,
     GroupDemand,
@@ -29,8 +30,8 @@ from streamscale.scheduler.demand import (
     get_worker_memory_bytes,
     resize_demand,
 )
-from streamscale.scheduler.levelling import SMALL_STATE_BYTES
-from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective, get_moved_bytes
+from streamscale.scheduler.job_model import SMALL_STATE_BYTES
+from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective, Transfer
 from streamscale.scheduler.shares import LOAD_TOLERANCE
 
 # Reserved for an unmeasured job whose groups all start with one subtask. Other jobs get a slot per subtask.
@@ -47,6 +48,7 @@ class ManagedJob:
         """job_count is the number of jobs in the cluster, this one included."""
         self.view = view
         self._unmeasured_slots = max(MIN_SMALL_JOB_SLOTS, min(SMALL_JOB_SLOTS, FLEET_SLOTS / job_count))
+        self._current = WeightedPlacement({})
         self.autoscaler = JobAutoscaler(view.graph, view.settings, environment, saved_state)
         self.autoscaler.update_job_version(view.version)
         self.work = WorkComparison(view.graph)
@@ -75,7 +77,10 @@ class ManagedJob:
     @property
     def current(self) -> WeightedPlacement:
         """Empty until the job has been placed."""
-        return WeightedPlacement(self.view.placement or {}, self.view.shares)
+        view, current = self.view, self._current
+        if current.placement is not view.placement or current.shares is not view.shares:
+            self._current = WeightedPlacement(view.placement or {}, view.shares)  # it caches its layout
+        return self._current
 
     @property
     def parallelism(self) -> Parallelism:
@@ -153,9 +158,9 @@ class ManagedJob:
         is_migration = all(group.parallelism == self.demand[name].parallelism for name, group in demand.items())
         # Beyond saturation the measured loads are unreliable, and levelling the reservations still helps.
         min_peak_load = self.min_peak_load if is_migration and self.min_peak_load < self.saturation_limit else 0.0
-        return Objective(
-            demand, self._utilization, self.saturation_limit, speeds, self._transfer_slowdown, min_peak_load
-        )
+        # The workers of a late job are saturated, whatever they reserve.
+        utilization = max(self._utilization, MAX_BUSY_FRACTION * self.autoscaler.is_late())
+        return Objective(demand, utilization, self.saturation_limit, speeds, self._transfer_slowdown, min_peak_load)
 
     def set_pending(self, is_pending: bool, now_s: float) -> None:
         self.pending_since_s = min(self.pending_since_s, now_s) if is_pending else math.inf
@@ -210,7 +215,7 @@ class ManagedJob:
         if current:
             objective, weighted = self.build_objective(action.demand), WeightedPlacement(target, action.shares)
             self._expected_transfer_s = objective.estimate_move_s(self.current, weighted) - RESCALE_OVERHEAD_S
-            if max(get_moved_bytes(self.current, weighted, action.demand)[0].values(), default=0) < SMALL_STATE_BYTES:
+            if Transfer(self.current, weighted, action.demand).received_bytes.max() < SMALL_STATE_BYTES:
                 self._expected_transfer_s = 0.0  # a wide job's rescale is slow even without state
             self.later_steps, self.has_lost_node = action.later_steps, False
             self._earlier_steps_s *= action.cause == "step"

@@ -15,6 +15,7 @@ from streamscale.control.job import ManagedJob
 from streamscale.control.lost_workers import LostWorkerObserver
 from streamscale.control.node_speeds import NodeSpeeds
 from streamscale.control.overloads import OverloadObserver
+from streamscale.control.pending_moves import PendingMoves
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
 from streamscale.control.resizing import Resizer, get_queue_position, has_catch_up_subtasks, needs_resizing
 from streamscale.control.shortages import Shortages
@@ -39,6 +40,7 @@ class ControlLoop:
         self._ledger = Ledger()
         self._surplus = SurplusObserver()
         self._resizer = Resizer()
+        self._pending_moves = PendingMoves()
         self._overloads = OverloadObserver(self._ledger)
         self.node_speeds = NodeSpeeds()
         self._transfers = TransferringNodes()
@@ -137,21 +139,25 @@ class ControlLoop:
         self._update_ledger(nodes, now_s)
         plan = self._plan
         cycle = Cycle(self.settings, self._ledger, self.jobs, plan.errors, now_s, max_start_count)
+        self._pending_moves.resume_moves(cycle)
         refusals = self._plan_moves(cycle)
         if cycle.underprovisioned_jobs and self._reclaim_unused_slots(cycle.underprovisioned_jobs | refusals.keys()):
             # A partial rescale or a migration would be in flight when the slots become free.
             cycle.discard_moves()
+            self._pending_moves.discard_moves()
             self._update_footprints()
             cycle = Cycle(self.settings, self._ledger, self.jobs, plan.errors, now_s, max_start_count)
             refusals = self._plan_moves(cycle)
         billed_node_ids = {node.node_id for node in nodes if now_s >= node.requested_at_s + self.settings.min_billing_s}
-        releasable_node_ids = set() if cycle.deferred_starts else billed_node_ids
+        releasable_node_ids = set() if cycle.deferred_starts or cycle.has_postponed_search else billed_node_ids
         if not self.settings.are_requests_failing:
             growth_slots = sum(self._planned_growth_slots.values()) + self.provisioner.claims.usable_slots
             self._surplus.release_nodes(cycle, releasable_node_ids, growth_slots)
-        for name in self._pending_jobs | cycle.pending.keys():
-            self.jobs[name].set_pending(name in cycle.pending, now_s)
-        self._pending_jobs = set(cycle.pending)
+        waiting_jobs = cycle.postponed_resizes | cycle.pending.keys()
+        for name in self._pending_jobs | waiting_jobs:
+            self.jobs[name].set_pending(name in waiting_jobs, now_s)
+        self._pending_jobs = waiting_jobs
+        self._pending_moves.record_moves(cycle)
         self._withdraw_moves(now_s)
         self._collect_actions(cycle, refusals)
         self.provisioner.plan_nodes(cycle, releasable_node_ids, plan)
@@ -272,16 +278,20 @@ class ControlLoop:
                         refusals[job.view.name] = refusal
 
         resize_jobs(is_catching_up=False)
+        cycle.begin_phase()
         for name in sorted(self._jobs_on_unknown_nodes):
             reserve_replacement(cycle, self.jobs[name])
         evict_jobs(cycle, self._terminating_node_ids)
+        cycle.begin_phase()
         self._overloads.relieve_workers(cycle)
+        cycle.begin_phase()
         self._overloads.relieve_nodes(cycle)
         self._slow_nodes.replace_nodes(cycle, self.node_speeds.speeds)
         self._jobs_on_suspect_nodes = {
             key for key in self._jobs_on_suspect_nodes if self.jobs[key].suspect_nodes.node_ids
         }
         self._slow_nodes.leave_suspect_nodes(cycle, self._jobs_on_suspect_nodes)
+        cycle.begin_phase()
         resize_jobs(is_catching_up=True)
         self._lost_workers.replace_workers(cycle)
         self._shortages.add_cycle(cycle, jobs)

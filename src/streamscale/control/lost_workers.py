@@ -24,7 +24,12 @@ class LostWorkerObserver:
         self._job_names = {name for name in self._job_names if name in cycle.jobs and _lacks_workers(cycle.jobs[name])}
         for name in sorted(self._job_names):
             job, horizon_s = cycle.jobs[name], self._horizons.observe_condition(name, 1.0, cycle.now_s)
-            if horizon_s >= _MIN_DELAY_S and cycle.is_movable(job) and not job.lacks_metrics:
+            if (
+                horizon_s >= _MIN_DELAY_S
+                and cycle.is_movable(job)
+                and not job.lacks_metrics
+                and not cycle.postpone_search()
+            ):
                 move = Move(job, "drain", "A lost node is replaced.", job.demand, max_load=job.overload_limit)
                 if not reconcile_moves(cycle, [move], may_wait=False):
                     self._horizons.back_off(name)

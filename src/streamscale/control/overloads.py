@@ -12,6 +12,7 @@ from streamscale.scheduler.demand import compute_peak_worker_load
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
 from streamscale.scheduler.shares import MIN_RELATIVE_SHARE
+from streamscale.scheduler.steps import MAX_STEP_S
 
 
 class OverloadObserver:
@@ -59,7 +60,9 @@ class OverloadObserver:
             if name in cycle.accepted or job.view.pending_placement or not job.view.placement:
                 continue
             severity = job.build_objective(job.demand).price_overload(peak_load)
-            if horizon_s := self._job_horizons.observe_condition(name, severity, cycle.now_s):
+            horizon_s = self._job_horizons.observe_condition(name, severity, cycle.now_s)
+            is_resumed = name in cycle.pending and cycle.pending[name].move.cause == "overload"
+            if horizon_s and not is_resumed and not cycle.postpone_search():
                 self._relieve_job(cycle, job, horizon_s)
         self._job_horizons.remove_ended_conditions(cycle.now_s)
 
@@ -77,7 +80,7 @@ class OverloadObserver:
             if load > strictest.overload_limit:
                 severity = strictest.build_objective({}).price_overload(load)
                 horizon_s = self._node_horizons.observe_condition(node.node_id, severity, cycle.now_s)
-                if horizon_s and not _relieve_node(cycle, node, jobs, horizon_s):
+                if horizon_s and not cycle.postpone_search() and not _relieve_node(cycle, node, jobs, horizon_s):
                     self._node_horizons.back_off(node.node_id)
                     if load > strictest.saturation_limit and cycle.is_full:
                         cycle.underprovisioned_jobs.add(strictest.view.name)
@@ -94,9 +97,10 @@ class OverloadObserver:
             cycle, [Move(job, "overload", reason, job.get_planned_demand())], horizon_s
         )
         if name in cycle.pending and job.can_rescale(cycle.now_s) and not job.lacks_metrics:
-            horizon_s = min(horizon_s, cycle.get_interim_horizon_s(job))
+            horizon_s = min(horizon_s, interim_s := cycle.get_interim_horizon_s(job))
             if horizon_s:
-                reconcile_moves(cycle, [Move(job, "overload", reason, job.demand)], horizon_s, may_wait=False)
+                move = Move(job, "overload", reason, job.demand, max_duration_s=max(interim_s, MAX_STEP_S))
+                reconcile_moves(cycle, [move], horizon_s, may_wait=False)
         if not is_planned:
             self._job_horizons.back_off(name)
         placed = cycle.pending.get(name) or cycle.accepted.get(name)
@@ -114,6 +118,10 @@ class OverloadObserver:
 def _leave_slow_nodes(cycle: Cycle, job: ManagedJob, reason: str, slow_ids: list[str], horizon_s: float) -> bool:
     """A job that hardly needs them leaves them in one move, since the first estimate of a speed is often too high."""
     max_count = MAX_REPLACED_NODE_FRACTION * len(cycle.ledger.get_footprints(job.view.name))
+    if job.autoscaler.is_late():
+        slow_ids = [node_id for node_id in slow_ids if not cycle.ledger.nodes[node_id].is_usable]
+        if not slow_ids:
+            return False
     if max(cycle.ledger.speeds[node_id] for node_id in slow_ids) < MIN_RELATIVE_SHARE:
         max_count = len(slow_ids)  # even the smallest share would saturate their workers
     move = Move(job, "overload", reason, job.demand, slow_ids, max_load=job.saturation_limit)
@@ -148,6 +156,8 @@ def _iterate_evictions(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -
         job = min(ranks, key=lambda job: (ranks[job], abs(sizes[job] - size)))
         del ranks[job]
         if job.fits_one_slot:
-            yield Move(job, "overload", reason, job.get_planned_demand(), {node.node_id}, max_load=1.0)
+            yield Move(
+                job, "overload", reason, job.get_planned_demand(), {node.node_id}, max_load=1.0, is_resumable=False
+            )
         else:
-            yield Move(job, "overload", reason, job.get_planned_demand())
+            yield Move(job, "overload", reason, job.get_planned_demand(), is_resumable=False)

@@ -1,14 +1,14 @@
 """The one path from a proposed move to a placement: compare the candidates, and apply the best if it pays."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
 from streamscale.control.cycle import Cycle, Move, PlacedMove, isolate_errors
 from streamscale.control.node_loss import count_held_slots, count_loss_tolerant_slots
-from streamscale.graph.assignment import get_node_ids, has_repeated_slot
-from streamscale.scheduler.candidates import Candidate, SearchOptions, evaluate_placement, list_candidates
+from streamscale.graph.assignment import has_repeated_slot
+from streamscale.scheduler.candidates import Candidate, SearchOptions, evaluate_placement, iterate_candidates
 from streamscale.scheduler.demand import compute_peak_worker_load, get_total_slots
 from streamscale.scheduler.placement import NodeFilter
 from streamscale.scheduler.steps import MAX_STEP_S, divide_long_steps, plan_steps
@@ -48,22 +48,27 @@ def has_placement(cycle: Cycle, move: Move, may_wait: bool) -> bool:
     footprints = cycle.ledger.get_footprints(name := move.job.view.name)
     cycle.ledger.set_footprints(name, {})
     try:
-        return bool(_list_move_candidates(cycle, move, may_wait))
+        return next(_iterate_move_candidates(cycle, move, may_wait), None) is not None
     finally:
         cycle.ledger.set_footprints(name, footprints)
 
 
-def _list_move_candidates(cycle: Cycle, move: Move, may_wait: bool) -> list[Candidate]:
+def _iterate_move_candidates(cycle: Cycle, move: Move, may_wait: bool) -> Iterator[Candidate]:
     """Two subtasks of one group share a worker only to relieve an overload, or if move may overcommit and must."""
-    candidates = list_candidates(cycle.ledger, move.demand, move.job.current, _build_options(cycle, move, may_wait))
-    separate = [each for each in candidates if not has_repeated_slot(each.weighted.placement)]
-    may_share = move.cause == "overload" or (not separate and move.max_load > move.job.overload_limit)
-    candidates = candidates if may_share else separate
-    if candidates or move.cause not in ("policy", "drain") or not any(each.hot_shares for each in move.demand.values()):
-        return candidates
-    # A rescale or a drain is not refused only because no worker is free for a hot subtask.
-    demand = {name: replace(group, hot_shares=()) for name, group in move.demand.items()}
-    return _list_move_candidates(cycle, replace(move, demand=demand), may_wait)
+    options, has_candidate, sharing = _build_options(cycle, move, may_wait), False, []
+    for candidate in iterate_candidates(cycle.ledger, move.demand, move.job.current, options):
+        if move.cause == "overload" or not has_repeated_slot(candidate.weighted.placement):
+            has_candidate = True
+            yield candidate
+        elif move.max_load > move.job.overload_limit:
+            sharing.append(candidate)
+    if has_candidate:
+        return
+    yield from sharing
+    if not sharing and move.cause in ("policy", "drain") and any(each.hot_shares for each in move.demand.values()):
+        # A rescale or a drain is not refused only because no worker is free for a hot subtask.
+        demand = {name: replace(group, hot_shares=()) for name, group in move.demand.items()}
+        yield from _iterate_move_candidates(cycle, replace(move, demand=demand), may_wait)
 
 
 def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bool) -> float | None:
@@ -71,7 +76,7 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     job, ledger, is_required = move.job, cycle.ledger, horizon_s == math.inf
     current = job.current
     objective = job.build_objective(move.demand, ledger.speeds)
-    candidates = _list_move_candidates(cycle, move, may_wait)
+    candidates = list(_iterate_move_candidates(cycle, move, may_wait))
     if not candidates:
         return None
 
@@ -85,7 +90,7 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
         """The current placement stays until the move has ended."""
         duration_s = objective.estimate_move_s(current, candidate.weighted)
         price = price_second(candidate._replace(peak_load=candidate.peak_load + 2 * _get_noise_margin(move)))
-        request_count = sum(ledger.nodes[key].is_hypothetical for key in get_node_ids(candidate.weighted.placement))
+        request_count = sum(ledger.nodes[key].is_hypothetical for key in candidate.weighted.layout.node_ids)
         move_price = objective.price_move(duration_s) + request_count * cycle.node_request_cost
         return lifetime_s * price + move_price + duration_s * max(0.0, current_price - best_price)
 
@@ -102,10 +107,11 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
             steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count)
         if compute_peak_worker_load(current, job.demand, ledger.speeds) > job.overload_limit:
             steps = divide_long_steps(objective, current, steps, job.view.graph.key_group_count)
+    if (duration_s := objective.estimate_move_s(current, steps[0])) > move.max_duration_s:
+        return None
     cycle.add_move(PlacedMove(move, steps), must_wait)
     if is_required:
         return math.inf
-    duration_s = objective.estimate_move_s(current, steps[0])
     # A smaller relief of an overload is within the noise of the loads.
     peak_load = max(best.peak_load, objective.min_peak_load)
     price = price_second(best._replace(peak_load=peak_load + _get_noise_margin(move) * (peak_load > 1)))
@@ -130,6 +136,10 @@ def _build_options(cycle: Cycle, move: Move, may_wait: bool) -> SearchOptions:
         NodeFilter(move.excluded_node_ids, move.cause != "consolidation", cycle.add_node if may_wait else None),
         move.evicted_slots,
         move.max_load,
+        move.cause == "policy"
+        and sum(each.parallelism for each in move.demand.values()) > sum(job.parallelism.values()),
+        job.saturation_limit if move.cause == "overload" else math.inf,
+        move.cause == "overload" or job.is_urgent or job.autoscaler.is_late(),
         min_slots,
         keeps_nodes=move.cause == "overload",
         large_key_group_bytes=job.view.large_key_group_bytes if move.cause == "start" else {},

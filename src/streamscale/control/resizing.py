@@ -16,6 +16,9 @@ from streamscale.control.reconciler import has_placement, reconcile_moves
 from streamscale.graph.fitting import iterate_bottleneck_first
 from streamscale.scheduler.demand import GroupDemand, get_total_slots
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
+from streamscale.scheduler.steps import MAX_STEP_S
+
+_PARTIAL_MOVE_PRECISION = 0.01  # of the job's subtasks
 
 
 def needs_resizing(job: ManagedJob) -> bool:
@@ -49,6 +52,8 @@ class Resizer:
 
     def plan_resize(self, cycle: Cycle, job: ManagedJob, allow_catch_up: bool) -> RefusalReason | None:
         """Add the change that job needs to cycle. Return the reason if some of it cannot be applied."""
+        if job.view.name in cycle.pending:  # since an earlier cycle
+            return self._refusals[job][0] if job in self._refusals else None
         if not job.view.placement:
             _plan_start(cycle, job)
             return None
@@ -59,7 +64,10 @@ class Resizer:
             return None
         refusal, since_s, retry_at_s = self._refusals.get(job, (None, cycle.now_s, cycle.now_s))
         is_backing_off = move.cause == "policy" and cycle.now_s < retry_at_s
-        if is_backing_off and all(node.footprints for node in cycle.ledger.nodes.values()):
+        if is_backing_off and not cycle.has_empty_node:
+            return refusal
+        if cycle.postpone_search():
+            cycle.postponed_resizes.add(job.view.name)
             return refusal
         move = msgspec.structs.replace(move, max_load=math.inf if _may_overcommit(job, move) else job.overload_limit)
         if reconcile_moves(cycle, [move]):
@@ -67,8 +75,8 @@ class Resizer:
             _plan_interim_move(cycle, move)
             return None
         refusal = _plan_partial_move(cycle, move)
-        if job.view.name not in cycle.pending:
-            self._refusals[job] = refusal, since_s, cycle.now_s + min((cycle.now_s - since_s) / 2, MAX_RETRY_INTERVAL_S)
+        delay_s = 0.0 if job.view.name in cycle.pending else min((cycle.now_s - since_s) / 2, MAX_RETRY_INTERVAL_S)
+        self._refusals[job] = refusal, since_s, cycle.now_s + delay_s
         return refusal
 
 
@@ -93,14 +101,17 @@ def _plan_interim_move(cycle: Cycle, move: Move) -> None:
         bottleneck = min(current, key=lambda name: current[name] / move.demand[name].parallelism)
         partial = _find_partial_move(cycle, msgspec.structs.replace(move, max_load=1.0), may_wait=False)
         if partial and partial.demand[bottleneck].parallelism > current[bottleneck]:
-            reconcile_moves(cycle, [partial], may_wait=False)
+            max_duration_s = max(cycle.get_interim_horizon_s(job), MAX_STEP_S)
+            reconcile_moves(cycle, [msgspec.structs.replace(partial, max_duration_s=max_duration_s)], may_wait=False)
 
 
 def _plan_partial_move(cycle: Cycle, move: Move) -> RefusalReason:
     """Add as much of a policy's move as fits, and return why move itself does not."""
     job = move.job
     stateless = {name: msgspec.structs.replace(group, state_bytes=0) for name, group in move.demand.items()}
-    is_disk_bound = has_placement(cycle, msgspec.structs.replace(move, demand=stateless), may_wait=True)
+    is_disk_bound = stateless != move.demand and has_placement(
+        cycle, msgspec.structs.replace(move, demand=stateless), may_wait=True
+    )
     if move.cause == "policy" and job.decision:
         if partial := _find_partial_move(cycle, move, may_wait=True):
             reconcile_moves(cycle, [partial])
@@ -182,8 +193,9 @@ def _find_partial_move(cycle: Cycle, move: Move, may_wait: bool) -> Move | None:
         return msgspec.structs.replace(move, demand=demand)
 
     counts = range(1, len(additions)) if is_scale_down else range(int(start == current), len(additions) + 1)[::-1]
-    # A placement of 3,000 subtasks takes 0.3 s, so the search starts at the largest part that the free slots hold.
-    slot_limit = math.inf if is_scale_down else cycle.sum_available_slots(job, may_wait) * move.max_load + 1
+    # The search starts at the largest part that the free slots hold, and needs no more precision than loads have.
+    counts = counts[:: max(1, int(_PARTIAL_MOVE_PRECISION * sum(current.values())))]
+    slot_limit = math.inf if is_scale_down else cycle.sum_available_slots(job, may_wait) * (1 + move.max_load) / 2 + 1
     low = high = bisect.bisect_left(
         counts, True, key=lambda count: get_total_slots(build_move(count).demand) < slot_limit
     )
@@ -193,5 +205,7 @@ def _find_partial_move(cycle: Cycle, move: Move, may_wait: bool) -> Move | None:
 
     while high < len(counts) and not is_placeable(counts[high]):
         low, high = high + 1, high + 2 * (high - low + 1)
-    index = bisect.bisect_left(counts, True, low, min(high, len(counts)), key=is_placeable)
+    index = high = min(high, len(counts))
+    if not cycle.postpone_search():
+        index = bisect.bisect_left(counts, True, low, high, key=is_placeable)
     return build_move(counts[index]) if index < len(counts) else None

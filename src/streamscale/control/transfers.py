@@ -4,7 +4,7 @@ import math
 
 from streamscale.control.job import ManagedJob
 from streamscale.scheduler.demand import WeightedPlacement
-from streamscale.scheduler.levelling import SMALL_STATE_BYTES
+from streamscale.scheduler.job_model import SMALL_STATE_BYTES
 from streamscale.scheduler.objective import get_moved_bytes
 
 # Reads in flight outlast an abort, and the new owners' uploads outlast a commit.

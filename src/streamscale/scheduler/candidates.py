@@ -1,5 +1,6 @@
 """The placements among which the reconciler chooses: a job levelled over its nodes, fewer nodes, or more."""
 
+import heapq
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -15,26 +16,39 @@ from streamscale.scheduler.demand import (
     JobDemand,
     NodeResources,
     WeightedPlacement,
+    compute_worker_loads,
     get_footprints,
     get_total_slots,
     get_worker_memory_bytes,
-    get_worker_slots,
     move_hot_shares,
 )
+from streamscale.scheduler.job_model import SMALL_STATE_BYTES
 from streamscale.scheduler.ledger import Ledger, LedgerNode
-from streamscale.scheduler.levelling import SMALL_STATE_BYTES, LevellingOptions, level_job
-from streamscale.scheduler.objective import get_moved_bytes
+from streamscale.scheduler.levelling import LevellingOptions, level_job
+from streamscale.scheduler.objective import Transfer
 from streamscale.scheduler.placement import NodeFilter, place_job
 from streamscale.scheduler.shares import LOAD_TOLERANCE
+from streamscale.scheduler.spreading import MIN_SPREAD_NODE_COUNT
 
 # The busiest worker is lowered towards the mean, but not below this load.
 _MIN_LEVELLING_LIMIT = 0.9
+# A search tries at most this many larger sets of nodes once it has a result; for a job on 100 nodes, one.
+_MAX_EXTENSION_COUNT = 4
+# The approximate CPU time of a search without its levellings, and of one levelling with the evaluation of its result.
+_SEARCH_S = 0.0005
+_SEARCH_S_PER_NODE = 0.5e-6
+_LEVELLING_S = 0.006
+_LEVELLING_S_PER_SUBTASK = 20e-6
 
 
 class SearchOptions(msgspec.Struct, frozen=True):
     nodes: NodeFilter = NodeFilter()
     evicted_slots: Collection[Slot] = ()  # their subtasks must move
     max_load: float = math.inf  # no candidate has a higher peak_load
+    # True if max_load limits only crowded_load. A slower node is no reason to refuse more subtasks.
+    is_scale_up: bool = False
+    max_raised_load: float = math.inf  # no candidate raises the load of a node that other jobs use above it
+    is_urgent: bool = False  # see LevellingOptions
     min_slots: float = 0.0  # the capacity that the job should have even if it reserves less
     keeps_nodes: bool = False  # True if an overloaded job may stay on its nodes, but must not give any up
     large_key_group_bytes: Mapping[str, Sequence[int]] = {}  # see place_job
@@ -44,35 +58,43 @@ class Candidate(NamedTuple):
     weighted: WeightedPlacement
     peak_load: float  # the reserved fraction of the busiest worker, or of the fullest node
     held_slots: float  # of the nodes that would be empty without the job
+    crowded_load: float  # peak_load among the shared workers and nodes, without the part that slower nodes cause
 
 
 def evaluate_placement(ledger: Ledger, weighted: WeightedPlacement, demand: JobDemand) -> Candidate:
     """ledger must not contain the job's footprints."""
-    worker_slots = get_worker_slots(weighted, demand, ledger.speeds, math.inf)
-    node_slots = dict.fromkeys([slot.node_id for slot in worker_slots], 0.0)
-    for slot, reserved_slots in worker_slots.items():
-        node_slots[slot.node_id] += reserved_slots
-    peak_load, held_slots = max(worker_slots.values(), default=0.0), 0.0
-    for node_id, reserved_slots in node_slots.items():
+    layout, loads = weighted.layout, compute_worker_loads(weighted, demand, ledger.speeds, math.inf)
+    node_load = held_slots = 0.0
+    for node_id, reserved_slots in zip(layout.node_ids, layout.sum_by_node(loads).tolist(), strict=True):
         if (node := ledger.nodes.get(node_id)) and node.is_in_use:
-            peak_load = max(peak_load, (node.total.final_slots + reserved_slots) / node.capacity.slot_count)
+            node_load = max(node_load, (node.total.final_slots + reserved_slots) / node.capacity.slot_count)
         elif node:
             held_slots += node.capacity.slot_count
-    return Candidate(weighted, peak_load, held_slots)
+    crowded_load = float(loads.max(initial=node_load, where=layout.is_member.sum(axis=0) > 1))
+    if ledger.speeds and len(loads):
+        speeds = layout.get_speeds(ledger.speeds)
+        group_slots = [demand[name].subtask_slots * demand[name].parallelism for name in layout.names]
+        crowded_load /= max(1.0, 1 / speeds.mean(), (group_slots / (layout.is_member @ speeds)).max())
+    return Candidate(weighted, float(loads.max(initial=node_load)), held_slots, crowded_load)
 
 
-def list_candidates(
+def iterate_candidates(
     ledger: Ledger, demand: JobDemand, current: WeightedPlacement, options: SearchOptions
-) -> list[Candidate]:
-    """Return placements of demand that fit memory and disks. ledger must not contain the job's footprints."""
-    candidates = _Search(ledger, demand, current, options).iterate_candidates()
-    return [each for each in candidates if each.peak_load <= options.max_load + LOAD_TOLERANCE]
+) -> Iterator[Candidate]:
+    """Yield placements of demand that fit memory and disks. ledger must not contain the job's footprints."""
+    ledger.search_cost_s += _SEARCH_S + _SEARCH_S_PER_NODE * len(ledger.nodes)
+    search = _Search(ledger, demand, current, options)
+    for candidate in search.iterate_candidates():
+        load = candidate.crowded_load if options.is_scale_up else candidate.peak_load
+        if load <= options.max_load + LOAD_TOLERANCE and not search.overloads_other_jobs(candidate):
+            yield candidate
 
 
 class _Search:
     def __init__(self, ledger: Ledger, demand: JobDemand, current: WeightedPlacement, options: SearchOptions) -> None:
         self._ledger, self._demand, self._current, self._options = ledger, demand, current, options
         self._total_slots = get_total_slots(demand)
+        self._subtask_count = sum(group.parallelism for group in demand.values())
         self._resident = dict(get_footprints(current, current, demand))
         nodes = (ledger.nodes.get(key) for key in self._resident if key not in options.nodes.excluded_node_ids)
         self._own_nodes = sorted((node for node in nodes if node and not node.is_cordoned), key=self._get_release_order)
@@ -84,7 +106,7 @@ class _Search:
         healthy_nodes = [node for node in own_nodes if not node.is_slow]
         if not healthy_nodes:
             if placement := place_job(self._ledger, self._demand, options.nodes, options.large_key_group_bytes):
-                yield evaluate_placement(self._ledger, WeightedPlacement(placement), self._get_target_demand(placement))
+                yield self._spread_placement(WeightedPlacement(placement))
             has_hot_shares = any(group.hot_shares for group in self._demand.values())  # place_job ignores them
             if (
                 not own_nodes
@@ -96,7 +118,7 @@ class _Search:
         tried: list[list[LedgerNode]] = []
         required_slots = self._total_slots / min(1.0, options.max_load) - LOAD_TOLERANCE * min(self._total_slots, 10)
         added_slots, added_count = max(required_slots, options.min_slots) - self._sum_capacity(nodes), 0
-        shortfalls, last = [], None
+        shortfalls, last = list[float](), None
         for trial in itertools.count():
             nodes = self._extend_nodes(nodes, others, added_slots, added_count)
             if nodes in tried:  # the cluster is full
@@ -106,10 +128,12 @@ class _Search:
             for candidate in self._level_on_nodes(nodes, tried):
                 yield (last := candidate)
                 added_slots = self._sum_missing_slots(candidate)
-                shortfalls.append(round(candidate.peak_load + added_slots, 3))
-                is_stuck = shortfalls[-3:].count(shortfalls[-1]) == 3
+                shortfalls.append(candidate.peak_load + added_slots)
+                # One more node may only offer a fragment, but two that do not help show that none will.
+                is_stuck = len(shortfalls) > 2 and shortfalls[-1] > 0.99 * shortfalls[-3]
+                is_stuck |= len(shortfalls) > (_MAX_EXTENSION_COUNT if len(nodes) * LOAD_TOLERANCE < 1 else 1)
                 added_count = 2 ** max(0, trial - 2) if added_slots and not is_stuck else 0
-            if not 0 < added_count <= 2 * sum(group.parallelism for group in self._demand.values()):
+            if not 0 < added_count <= 2 * self._subtask_count:
                 break
         if last and len(nodes) * LOAD_TOLERANCE < 1 and self._loads_running_worker(last.weighted):
             # The idle workers of one more node load state sooner than running ones.
@@ -117,6 +141,41 @@ class _Search:
         for nodes in ([node for node in own_nodes if node not in self._surplus_nodes], own_nodes):
             if options.keeps_nodes or self._sum_capacity(nodes) >= required_slots:
                 yield from self._level_on_nodes(nodes, tried)
+
+    def overloads_other_jobs(self, candidate: Candidate) -> bool:
+        """Such a move only passes the overload on, and the node's agent would refuse it."""
+        ledger, max_load = self._ledger, self._options.max_raised_load
+        if candidate.peak_load <= max_load:
+            return False
+        held = get_footprints(self._current, self._current, self._demand, ledger.speeds)
+        for node_id, each in get_footprints(
+            candidate.weighted, candidate.weighted, self._demand, ledger.speeds
+        ).items():
+            node, held_slots = ledger.nodes[node_id], held[node_id].final_slots if node_id in held else 0.0
+            is_overloaded = node.total.final_slots + each.final_slots > max_load * node.capacity.slot_count
+            if node.is_in_use and is_overloaded and each.final_slots > held_slots + LOAD_TOLERANCE:
+                return True
+        return False
+
+    def _spread_placement(self, packed: WeightedPlacement) -> Candidate:
+        """Best fit puts the last subtasks of a group on one node, so a wide job is levelled over as many slots."""
+        candidate = evaluate_placement(self._ledger, packed, self._get_target_demand(packed.placement))
+        if len(packed.layout.node_ids) < MIN_SPREAD_NODE_COUNT or self._options.large_key_group_bytes:
+            return candidate
+        resources = {}
+        for node_id, count in zip(packed.layout.node_ids, packed.layout.sum_by_node().tolist(), strict=True):
+            free = self._get_free_resources(self._ledger.nodes[node_id])
+            resources[node_id] = msgspec.structs.replace(
+                free, slot_count=int(count), free_slots=min(count, free.free_slots)
+            )
+        if result := level_job(self._current, self._demand, resources, LevellingOptions()):
+            spread = evaluate_placement(
+                self._ledger, result.weighted, self._get_target_demand(result.weighted.placement)
+            )
+            is_level = spread.peak_load <= max(candidate.peak_load, 1.0) + LOAD_TOLERANCE
+            if is_level and not has_repeated_slot(spread.weighted.placement):
+                return spread
+        return candidate
 
     def _get_target_demand(self, target: Placement) -> JobDemand:
         return move_hot_shares(self._demand, self._current.placement, target)
@@ -137,10 +196,16 @@ class _Search:
                 (surplus[name] - count) / (initial[name] or 1) for name, count in node_groups[node.node_id].items()
             )
 
+        # A fraction only falls, so a node whose stored fraction is still current has the highest.
         others = [node for node in reversed(self._own_nodes) if surplus and not node.is_in_use]
-        while others := [node for node in others if node not in nodes and get_remaining_fraction(node) >= 0]:
-            nodes.add(node := max(others, key=get_remaining_fraction))
-            surplus -= node_groups[node.node_id]
+        heap = sorted((-get_remaining_fraction(node), index, node) for index, node in enumerate(others))
+        while heap and heap[0][0] <= 0:
+            stored_fraction, index, node = heapq.heappop(heap)
+            if (fraction := get_remaining_fraction(node)) < -stored_fraction - LOAD_TOLERANCE or fraction < 0:
+                heapq.heappush(heap, (-fraction, index, node))
+            else:
+                nodes.add(node)
+                surplus.subtract(node_groups[node.node_id])
         return nodes
 
     def _iterate_nodes(self) -> Iterator[LedgerNode]:
@@ -173,13 +238,13 @@ class _Search:
     def _list_emptiest_nodes(self) -> list[LedgerNode]:
         """Return, for each size of subtask, the least loaded nodes whose disks hold it."""
         node_filter, nodes = self._options.nodes, list[LedgerNode]()
-        subtask_count = sum(group.parallelism for group in self._demand.values())
-        for size_bytes in sorted({group.subtask_bytes for group in self._demand.values()}):
+        sizes_bytes = sorted({group.subtask_bytes for group in self._demand.values()})
+        for size_bytes in sizes_bytes[: 1 if self._subtask_count >= len(self._ledger.nodes) else None]:
             emptiest = self._ledger.iterate_emptiest_first(node_filter.add_node is not None)
             fitting = (
                 node for node in emptiest if node_filter.accepts_node(node) and size_bytes <= max(0, node.free_bytes)
             )
-            nodes += itertools.islice(fitting, subtask_count)
+            nodes += itertools.islice(fitting, self._subtask_count)
         return nodes
 
     def _extend_nodes(
@@ -202,23 +267,22 @@ class _Search:
         return list(extended)
 
     def _loads_running_worker(self, target: WeightedPlacement) -> bool:
-        received_bytes, _ = get_moved_bytes(self._current, target, self._demand)
-        running_slots = set[Slot]().union(*self._current.placement.values())
-        return any(size > SMALL_STATE_BYTES and slot in running_slots for slot, size in received_bytes.items())
+        transfer = Transfer(self._current, target, self._demand)
+        return bool((transfer.received_bytes[: transfer.pair.current_count] > SMALL_STATE_BYTES).any())
 
     def _sum_missing_slots(self, candidate: Candidate) -> float:
         """Return the load above the workers' slots, plus that of the subtasks that have no worker of their own."""
-        placement = candidate.weighted.placement
-        if candidate.peak_load <= min(1.0, self._options.max_load) + LOAD_TOLERANCE and not has_repeated_slot(
-            placement
-        ):
+        weighted, placement = candidate.weighted, candidate.weighted.placement
+        has_slow_node = any(self._ledger.nodes[key].is_slow for key in weighted.layout.node_ids)
+        # A subtask that is alone on a node of about normal speed gains nothing from another node.
+        is_rejected = candidate.peak_load > self._options.max_load and not self._options.is_scale_up
+        load = candidate.peak_load if has_slow_node or is_rejected else candidate.crowded_load
+        if load <= min(1.0, self._options.max_load) + LOAD_TOLERANCE and not has_repeated_slot(placement):
             return 0.0
-        worker_slots = get_worker_slots(
-            candidate.weighted, self._get_target_demand(placement), self._ledger.speeds, math.inf
-        )
+        loads = compute_worker_loads(weighted, self._get_target_demand(placement), self._ledger.speeds, math.inf)
         return max(
             LOAD_TOLERANCE,
-            sum(max(0.0, reserved_slots - 1) for reserved_slots in worker_slots.values()),
+            float((loads - 1).clip(0.0).sum()),
             sum((len(slots) - len(set(slots))) * self._demand[name].subtask_slots for name, slots in placement.items()),
         )
 
@@ -229,8 +293,11 @@ class _Search:
             return
         tried.append(nodes)
         slot_count = sum(node.capacity.slot_count for node in nodes)
-        if not nodes or self._total_slots - capacity > (options.max_load + LOAD_TOLERANCE - 1) * slot_count:
+        # A scale-up's reservations are limited by its parallelism, so they are compared with slots of any speed.
+        usable_slots = max(capacity, sum(node.final_free_slots for node in nodes)) if options.is_scale_up else capacity
+        if not nodes or self._total_slots - usable_slots > (options.max_load + LOAD_TOLERANCE - 1) * slot_count:
             return
+        self._ledger.search_cost_s += _LEVELLING_S + _LEVELLING_S_PER_SUBTASK * self._subtask_count
         max_limit, mean_load = min(1.0, options.max_load), 1 - (capacity - self._total_slots) / slot_count
         limit = min(max_limit, max(_MIN_LEVELLING_LIMIT, mean_load + 2 * LOAD_TOLERANCE))
         if options.min_slots > self._total_slots:
@@ -238,7 +305,7 @@ class _Search:
         # Subtasks move to give an added node its part, but otherwise only off an overloaded worker.
         move_limit = max_limit if all(node.node_id in self._resident for node in nodes) else limit
         resources = {node.node_id: self._get_free_resources(node) for node in nodes}
-        levelling = LevellingOptions(limit, options.evicted_slots, move_limit=move_limit)
+        levelling = LevellingOptions(limit, options.evicted_slots, move_limit=move_limit, is_urgent=options.is_urgent)
         if len(tried) > 1:  # the first candidate moves little state, and the others bring full relief
             levelling = msgspec.structs.replace(levelling, max_load=1 + LOAD_TOLERANCE)
         result = level_job(self._current, self._demand, resources, levelling)

@@ -1,12 +1,15 @@
 """What a job needs, what a node offers, and what a placement takes from each node."""
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Mapping
+from functools import cached_property
 
 import msgspec
+import numpy as np
 
-from streamscale.graph.assignment import Placement, Shares, Slot, get_slot_shares
+from streamscale.graph.assignment import Placement, Shares, Slot
+from streamscale.scheduler.layout import Floats, Layout, LayoutPair
 
 WORKER_MEMORY_BYTES = 64 * 2**20  # reserved for a worker until its job is measured
 # The part of a subtask's load that a smaller share does not lower: its tasks and messages in every epoch.
@@ -31,9 +34,13 @@ class NodeResources(msgspec.Struct):
     is_accepting: bool = True  # False if it only keeps the subtasks that it has
 
 
-class WeightedPlacement(msgspec.Struct, frozen=True):
+class WeightedPlacement(msgspec.Struct, frozen=True, dict=True):
     placement: Placement
     shares: Shares = {}
+
+    @cached_property
+    def layout(self) -> Layout:
+        return Layout(self.placement, self.shares)
 
 
 # The measured share of a forward group's load, for each subtask to which a large key group gives more than its own.
@@ -109,47 +116,50 @@ def move_hot_shares(demand: JobDemand, current: Placement, target: Placement) ->
     return demand | moved
 
 
-def get_worker_slots(
+def compute_worker_loads(
     weighted: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}, max_subtask_slots: float = 1.0
-) -> dict[Slot, float]:
-    """Return the fraction of its slot that each worker reserves. speeds is by node ID, and defaults to 1."""
-    reserved: dict[Slot, float] = defaultdict(float)
-    for name, slots in weighted.placement.items():
-        # Only more subtasks help a group that needs more than a slot for each.
-        group_slots = min(demand[name].reserved_slots, max(len(slots), demand[name].parallelism))
-        shares = get_slot_shares(slots, weighted.shares.get(name))
-        hot_slots = demand[name].get_hot_slots()
-        if not speeds and name not in weighted.shares and not hot_slots:
-            subtask_slots = min(max_subtask_slots, group_slots / max(1, len(shares)))
-            for slot in shares:
-                reserved[slot] += subtask_slots
-            continue
-        for slot, share in shares.items():
-            fraction = share + FIXED_LOAD_FRACTION * (1 / len(shares) - share)
-            subtask_slots = max(group_slots * fraction, hot_slots.get(slot, 0.0))
-            reserved[slot] += min(max_subtask_slots, subtask_slots / speeds.get(slot.node_id, 1.0))
-    return reserved
+) -> Floats:
+    """Return the fraction of its slot that each worker of weighted.layout reserves. speeds is by node ID, unless 1."""
+    layout = weighted.layout
+    # Only more subtasks help a group that needs more than a slot for each.
+    group_slots = [
+        min(demand[name].reserved_slots, max(len(slots), demand[name].parallelism))
+        for name, slots in weighted.placement.items()
+    ]
+    loads = layout.shares + FIXED_LOAD_FRACTION * (layout.equal_shares - layout.shares)
+    loads *= np.array(group_slots)[:, None]
+    for group, name in enumerate(layout.names):
+        for slot, hot_slots in demand[name].get_hot_slots().items():
+            if (worker := layout.worker_indexes.get(slot)) is not None and layout.is_member[group, worker]:
+                loads[group, worker] = max(loads[group, worker], hot_slots)
+    if speeds:
+        loads /= layout.get_speeds(speeds)
+    return np.asarray(np.minimum(loads, max_subtask_slots).sum(axis=0))
+
+
+def get_worker_slots(weighted: WeightedPlacement, demand: JobDemand) -> dict[Slot, float]:
+    """Return compute_worker_loads at normal speed, by slot."""
+    return dict(zip(weighted.layout.worker_indexes, compute_worker_loads(weighted, demand).tolist(), strict=True))
 
 
 def compute_peak_worker_load(weighted: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}) -> float:
     """Return the slots that the busiest worker would need."""
-    return max(get_worker_slots(weighted, demand, speeds, math.inf).values())
+    return float(compute_worker_loads(weighted, demand, speeds, math.inf).max())
 
 
 def get_transit_bytes(
     current: WeightedPlacement, target: WeightedPlacement, state_bytes: Mapping[str, int]
 ) -> dict[str, int]:
-    """Return each node's state while a job moves from current to target: old copies stay until the commit."""
-    node_bytes: dict[str, int] = defaultdict(int)
-    for name, group_bytes in state_bytes.items():
-        slot_bytes: dict[Slot, int] = {}
-        for weighted in (current,) if target is current else (current, target):
-            if group_bytes:
-                for slot, share in get_slot_shares(weighted.placement.get(name, ()), weighted.shares.get(name)).items():
-                    slot_bytes[slot] = max(slot_bytes.get(slot, 0), int(group_bytes * share))
-        for slot, held_bytes in slot_bytes.items():
-            node_bytes[slot.node_id] += held_bytes
-    return node_bytes
+    """Return each node's state while a job moves from current to target."""
+    pair = LayoutPair(current.layout, target.layout)
+    return dict(zip(pair.node_ids, _sum_transit_bytes(pair, state_bytes), strict=True))
+
+
+def _sum_transit_bytes(pair: LayoutPair, state_bytes: Mapping[str, int]) -> list[int]:
+    """Old copies stay until the commit."""
+    group_bytes = np.array([state_bytes.get(name, 0) for name in pair.names])[:, None]
+    worker_bytes = np.floor(np.maximum(pair.before, pair.after) * group_bytes).sum(axis=0)
+    return list(map(int, pair.sum_by_node(worker_bytes).tolist()))
 
 
 def divide_among_subtasks(slots: tuple[Slot, ...], slot_shares: Mapping[Slot, float]) -> tuple[float, ...]:
@@ -162,28 +172,27 @@ def get_footprints(
     current: WeightedPlacement, target: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}
 ) -> dict[str, Footprint]:
     """Return a job's footprint by node ID. target is current unless a rescale is in flight."""
+    if not current.placement and not target.placement:
+        return {}
     if target is current and len(slots := set[Slot]().union(*current.placement.values())) == 1:  # most jobs of a fleet
         speed = speeds.get(node_id := slots.pop().node_id, 1.0)
         total_slots = sum([min(1.0, min(group.reserved_slots, group.parallelism) / speed) for group in demand.values()])
         total_bytes = sum([group.state_bytes for group in demand.values()])
         return {node_id: Footprint(total_slots, total_bytes, 1, total_slots, 1, get_worker_memory_bytes(demand))}
-    footprints: dict[str, Footprint] = defaultdict(Footprint)
-    target_workers = get_worker_slots(target, demand, speeds)
-    current_workers = target_workers if target is current else get_worker_slots(current, demand, speeds)
-    for slot, reserved_slots in current_workers.items():
-        footprint = footprints[slot.node_id]
-        footprint.reserved_slots += reserved_slots
-        footprint.worker_count += 1
-    for slot, reserved_slots in target_workers.items():
-        footprint = footprints[slot.node_id]
-        footprint.final_slots += reserved_slots
-        footprint.final_worker_count += 1
-        footprint.worker_count += slot not in current_workers
-        footprint.reserved_slots = max(footprint.reserved_slots, footprint.final_slots)
-    state_bytes = {name: group.state_bytes for name, group in demand.items()}
-    for node_id, node_bytes in get_transit_bytes(current, target, state_bytes).items():
-        footprints[node_id].state_bytes = node_bytes
-    worker_bytes = get_worker_memory_bytes(demand)
-    for footprint in footprints.values():
-        footprint.memory_bytes = footprint.worker_count * worker_bytes
-    return footprints
+    pair, worker_bytes = LayoutPair(current.layout, target.layout), get_worker_memory_bytes(demand)
+    target_nodes, node_count = pair.nodes[pair.target_workers], len(pair.node_ids)
+    reserved_slots = final_slots = np.bincount(target_nodes, compute_worker_loads(target, demand, speeds), node_count)
+    if target is not current:
+        current_slots = np.bincount(current.layout.nodes, compute_worker_loads(current, demand, speeds), node_count)
+        reserved_slots = np.maximum(current_slots, final_slots)
+    worker_counts = np.bincount(pair.nodes)
+    footprints = map(
+        Footprint,
+        reserved_slots.tolist(),
+        _sum_transit_bytes(pair, {name: group.state_bytes for name, group in demand.items()}),
+        worker_counts.tolist(),
+        final_slots.tolist(),
+        np.bincount(target_nodes, minlength=node_count).tolist(),
+        (worker_counts * worker_bytes).tolist(),
+    )
+    return dict(zip(pair.node_ids, footprints, strict=True))

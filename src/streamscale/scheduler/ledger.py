@@ -100,6 +100,7 @@ class Ledger:
         self.nodes: dict[str, LedgerNode] = {}
         self.speeds: dict[str, float] = {}  # by node ID, unless 1
         self.unmeasured_speed = 1.0  # assumed for an empty node: one standard deviation below the median
+        self.search_cost_s = 0.0  # the estimated CPU time of all searches so far; no clock is read
         self._job_footprints: dict[str, dict[str, Footprint]] = {}
         self._sequence_numbers = itertools.count()
         self._indexes: dict[bool, list[_IndexKey]] = {True: [], False: []}  # by LedgerNode.is_ready

@@ -1,15 +1,17 @@
 """The terms by which placements are compared, in slot seconds. See journal/placement-objective.md."""
 
-from collections import defaultdict
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from streamscale.graph.assignment import Slot, get_slot_shares
+import numpy as np
+
+from streamscale.graph.assignment import Slot
 from streamscale.graph.transfer import (
     MAX_PEER_COPY_BYTES,
     estimate_transfer_s,
 )
-from streamscale.scheduler.demand import JobDemand, WeightedPlacement, get_worker_slots
+from streamscale.scheduler.demand import JobDemand, WeightedPlacement, compute_worker_loads
+from streamscale.scheduler.layout import Floats, LayoutPair
 
 RESCALE_OVERHEAD_S = 2.0  # the duration of a rescale that moves no state
 # A job's lateness is priced by its slots plus this many, since a small job has the same target as a large one.
@@ -23,21 +25,26 @@ def price_rescale(job_slots: float, duration_s: float = RESCALE_OVERHEAD_S) -> f
     return (job_slots + _BASE_JOB_SLOTS) * (duration_s - (1 - _OVERHEAD_WEIGHT) * RESCALE_OVERHEAD_S)
 
 
+class Transfer:
+    """The state that a move transfers. The arrays are by worker of pair."""
+
+    def __init__(self, current: WeightedPlacement, target: WeightedPlacement, demand: JobDemand) -> None:
+        self.pair = pair = LayoutPair(current.layout, target.layout)
+        group_bytes = np.array([demand[name].state_bytes * (name in current.placement) for name in pair.names], float)
+        self.received_bytes: Floats = group_bytes @ np.maximum(pair.after - pair.before, 0.0)
+        self.exchanged_bytes: Floats = group_bytes @ np.abs(pair.after - pair.before)  # sent and received
+
+
 def get_moved_bytes(
     current: WeightedPlacement, target: WeightedPlacement, demand: JobDemand
 ) -> tuple[dict[Slot, float], dict[Slot, float]]:
     """Return the state that each worker receives, and the state that it sends and receives."""
-    received: dict[Slot, float] = defaultdict(float)
-    exchanged: dict[Slot, float] = defaultdict(float)
-    for name, slots in current.placement.items():
-        if state_bytes := demand[name].state_bytes:
-            before = get_slot_shares(slots, current.shares.get(name))
-            after = get_slot_shares(target.placement[name], target.shares.get(name))
-            for slot in before | after:
-                change_bytes = (after.get(slot, 0.0) - before.get(slot, 0.0)) * state_bytes
-                received[slot] += max(change_bytes, 0.0)
-                exchanged[slot] += abs(change_bytes)
-    return received, exchanged
+    transfer = Transfer(current, target, demand)
+    slots = transfer.pair.slots
+    return (
+        dict(zip(slots, transfer.received_bytes.tolist(), strict=True)),
+        dict(zip(slots, transfer.exchanged_bytes.tolist(), strict=True)),
+    )
 
 
 class Objective(NamedTuple):
@@ -64,16 +71,20 @@ class Objective(NamedTuple):
         return price_rescale(self._sum_slots(), duration_s)
 
     def estimate_move_s(self, current: WeightedPlacement, target: WeightedPlacement) -> float:
-        received, exchanged = get_moved_bytes(current, target, self.demand)
-        worker_bytes = exchanged if max(exchanged.values(), default=0.0) <= MAX_PEER_COPY_BYTES else received
-        worker_slots = get_worker_slots(current, self.demand, self.speeds) if worker_bytes else {}
-        node_bytes: dict[str, float] = defaultdict(float)
-        duration_s = 0.0
-        for slot, size_bytes in worker_bytes.items():
-            node_bytes[slot.node_id] += size_bytes
-            busy_fraction = worker_slots.get(slot, 0.0) * self.utilization
-            worker_s = estimate_transfer_s(size_bytes, busy_fraction)
-            duration_s = max(duration_s, worker_s, estimate_transfer_s(node_bytes[slot.node_id]))
+        if not current.placement or not any(group.state_bytes for group in self.demand.values()):
+            return RESCALE_OVERHEAD_S
+        transfer = Transfer(current, target, self.demand)
+        is_peer_copy = transfer.exchanged_bytes.max() <= MAX_PEER_COPY_BYTES
+        worker_bytes = transfer.exchanged_bytes if is_peer_copy else transfer.received_bytes
+        busy_fractions = np.zeros(len(worker_bytes))
+        busy_fractions[: transfer.pair.current_count] = compute_worker_loads(current, self.demand, self.speeds)
+        # Only a worker that is busier than all those with more state can take the longest.
+        order = (-worker_bytes).argsort()
+        busiest = np.maximum.accumulate(busy_fractions[order])
+        duration_s = estimate_transfer_s(float(transfer.pair.sum_by_node(worker_bytes).max()))
+        for worker in order[np.diff(busiest, prepend=-1.0) > 0].tolist():
+            worker_s = estimate_transfer_s(worker_bytes.item(worker), busy_fractions.item(worker) * self.utilization)
+            duration_s = max(duration_s, worker_s)
         return RESCALE_OVERHEAD_S + duration_s * self.transfer_slowdown
 
     def _sum_slots(self) -> float:

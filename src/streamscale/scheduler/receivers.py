@@ -5,7 +5,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.scheduler.shares import Floats, Indexes
+from streamscale.scheduler.layout import Floats, Indexes
 
 # Each receiver of a lost subtask's key groups reads its segments, so only as many take part as keep their growth
 # below this fraction, and their download below these bytes, which one core restores in a fraction of a second.

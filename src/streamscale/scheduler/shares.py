@@ -6,9 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from streamscale.scheduler.demand import FIXED_LOAD_FRACTION
-
-Floats = NDArray[np.float64]
-Indexes = NDArray[np.int64]
+from streamscale.scheduler.layout import Floats, Indexes
 
 # A subtask keeps about this fraction of an equal share: below it, its fixed cost per epoch outweighs its work.
 MIN_RELATIVE_SHARE = 0.15
@@ -43,8 +41,17 @@ class Subtasks(NamedTuple):
     workers: Indexes
     weights: Floats  # relative shares, before limits apply
 
-    def append_subtask(self, group: int, worker: int) -> "Subtasks":
-        return Subtasks(np.append(self.groups, group), np.append(self.workers, worker), np.append(self.weights, 1.0))
+    def append_subtasks(self, group: int, workers: Indexes, weights: Floats) -> "Subtasks":
+        return Subtasks(
+            np.append(self.groups, np.full(len(workers), group)),
+            np.append(self.workers, workers),
+            np.append(self.weights, weights),
+        )
+
+    def remove_subtasks(self, indexes: Indexes) -> "Subtasks":
+        return Subtasks(
+            np.delete(self.groups, indexes), np.delete(self.workers, indexes), np.delete(self.weights, indexes)
+        )
 
 
 def compute_shares(

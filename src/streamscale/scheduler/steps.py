@@ -2,10 +2,13 @@
 
 import itertools
 
+import numpy as np
+
 from streamscale.graph.assignment import get_slot_shares
 from streamscale.scheduler.demand import WeightedPlacement, compute_peak_worker_load, divide_among_subtasks
-from streamscale.scheduler.levelling import SMALL_STATE_BYTES
-from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective, get_moved_bytes
+from streamscale.scheduler.job_model import SMALL_STATE_BYTES
+from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective, Transfer
+from streamscale.scheduler.shares import LOAD_TOLERANCE
 
 # No other rescale can start during a step, and its workers add no capacity until it ends.
 MAX_STEP_S = 15.0
@@ -18,8 +21,8 @@ def plan_steps(
 ) -> list[WeightedPlacement]:
     """Return the rescales that lead from current to target at the lowest price. The last one is target.
 
-    All have the subtasks of target. New ones start with a fraction of their share, which each step doubles. The rest
-    of their group carries the remainder, so the state of a node that is being left goes to many nodes at first.
+    All have the subtasks of target. New workers start with a fraction of their share, which each step doubles. Running
+    workers are busy and load state slowly, so they gain only in the last step, or what a node that is being left sheds.
     """
 
     def price_step(before: WeightedPlacement, after: WeightedPlacement) -> float:
@@ -31,14 +34,18 @@ def plan_steps(
     if not _is_worth_halving(objective, current, target):
         return best
     best_price, later_price = price_step(current, target), 0.0
-    for exponent in itertools.count(1):
+    for exponent in itertools.count():
         first = _reduce_new_shares(objective, current, target, 0.5**exponent, key_group_count)
+        if not exponent and objective.estimate_move_s(current, first) > objective.estimate_move_s(current, target) / 2:
+            continue
         if first == steps[0] or not _is_worth_halving(objective, current, steps[0]):
             break
         later_price += price_step(first, steps[0])
         steps = [first, *steps]
         if (price := price_step(current, first) + later_price) < best_price:
             best, best_price = steps, price
+        elif len(steps) > len(best) + 1:
+            break
     return best
 
 
@@ -79,27 +86,29 @@ def _is_worth_halving(objective: Objective, current: WeightedPlacement, target: 
 
     The rescales of a wide job with small state are slow for other reasons, which transfer_slowdown also counts.
     """
-    received_bytes, _ = get_moved_bytes(current, target, objective.demand)
-    is_large = max(received_bytes.values(), default=0.0) > SMALL_STATE_BYTES
+    is_large = Transfer(current, target, objective.demand).received_bytes.max() > SMALL_STATE_BYTES
     return is_large and objective.estimate_move_s(current, target) > 3 * RESCALE_OVERHEAD_S
 
 
 def _reduce_new_shares(
     objective: Objective, current: WeightedPlacement, target: WeightedPlacement, fraction: float, key_group_count: int
 ) -> WeightedPlacement:
-    """Return target with fraction of the share of each new subtask that has state, but at least two key groups."""
-    shares = dict(target.shares)
+    """Return target with fraction of the share of each new worker that gets state, but at least two key groups."""
+    shares, running_slots = dict(target.shares), current.layout.worker_indexes
     for name, slots in target.placement.items():
-        group, slot_shares = objective.demand[name], get_slot_shares(slots, target.shares.get(name))
-        running_slots = set(current.placement[name])
-        reduced = {
-            slot: min(share, max(share * fraction, 2 / key_group_count))
-            for slot, share in slot_shares.items()
-            if slot not in running_slots
-        }
-        if group.state_bytes and group.is_divisible and 0 < len(reduced) < len(slot_shares):
-            growth = (1 - sum(reduced.values())) / (1 - sum(slot_shares[slot] for slot in reduced))
-            shares[name] = divide_among_subtasks(
-                slots, {key: each * growth for key, each in slot_shares.items()} | reduced
-            )
+        if not (objective.demand[name].state_bytes and objective.demand[name].is_divisible):
+            continue
+        old, new = (get_slot_shares(each.placement[name], each.shares.get(name)) for each in (current, target))
+        final, held = np.array(list(new.values())), np.array([old.get(slot, 0.0) for slot in new])
+        is_idle, is_kept = np.array([slot not in running_slots for slot in new]), held > 0
+        if not is_kept.any():
+            continue
+        step = np.where(is_kept, held, np.minimum(final, np.maximum(final * fraction * is_idle, 2 / key_group_count)))
+        surplus, excess = np.maximum(held - final, 0.0), step.sum() - 1
+        if excess > 0 and surplus.any():
+            step -= surplus * excess / surplus.sum()
+        else:
+            step -= final * is_kept * excess / (final @ is_kept)
+        if not np.allclose(step, final, rtol=LOAD_TOLERANCE, atol=0):
+            shares[name] = divide_among_subtasks(slots, dict(zip(new, step.tolist(), strict=True)))
     return WeightedPlacement(target.placement, shares)

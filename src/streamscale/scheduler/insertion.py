@@ -1,0 +1,108 @@
+"""Chooses the workers for a forward group's missing subtasks, many at a time. See journal/linear-placement.md."""
+
+import numpy as np
+
+from streamscale.scheduler.job_model import JobModel, Mask
+from streamscale.scheduler.layout import Floats, Indexes
+from streamscale.scheduler.shares import LOAD_TOLERANCE, MIN_RELATIVE_SHARE, Subtasks
+
+# The tiers of workers. The subtask fits beside the worker's load; the worker is idle but slow, or on a nearly full
+# node; the worker's other subtasks must give load to the rest of their groups.
+_FITTING, _IDLE, _SHARED = range(3)
+# A shared worker counts as this much busier for each subtask of the group on its node.
+_COLOCATION_PENALTY = 0.05
+
+
+def select_workers(
+    model: JobModel,
+    subtasks: Subtasks,
+    group: int,
+    max_count: int,
+    limit: float,
+    must_fit: bool,
+    excluded_workers: Indexes | None,
+) -> Indexes:
+    """Return up to max_count equally suitable workers, each on another node. Empty if no worker is allowed.
+
+    A subtask fits if the load of its worker and node stays within limit. Nodes with fewer subtasks of group come first.
+    """
+    table, shares = model.build_table(subtasks), model.estimate_shares(subtasks)
+    is_allowed = model.find_allowed_workers(subtasks, shares, group, 1 / model.parallelism[group])
+    if excluded_workers is not None:
+        is_allowed[excluded_workers] = False
+    added_work = model.subtask_loads[group] + model.get_displaced_hot_work(subtasks)[group]
+    work = model.group_loads[subtasks.groups] * shares
+    thread_loads, added_loads = table.sum_thread_loads(subtasks.workers, work), added_work / model.speeds
+
+    def predict_loads(thread_loads: Floats) -> Floats:
+        node_loads = table.sum_node_loads(thread_loads) + added_loads / table.node_slot_counts
+        return np.asarray(np.maximum(thread_loads + added_loads, node_loads) + 1e-3 * node_loads)
+
+    loads, is_used = predict_loads(thread_loads), np.bincount(subtasks.workers, minlength=len(thread_loads)) > 0
+    tiers = np.where(loads <= max(limit, added_work) + LOAD_TOLERANCE, _FITTING, _SHARED)
+    if model.group_loads.sum() <= limit:  # a job below one slot never gets a second worker
+        tiers[is_used] = _FITTING
+    if must_fit:
+        is_allowed &= tiers == _FITTING
+    if not is_allowed.any():
+        return np.zeros(0, np.int64)
+    free_slots = (1 - table.sum_node_loads(thread_loads)) * table.node_slot_counts
+    is_idle = ~is_used & (free_slots >= added_work / 2) & (model.speeds >= 2 * MIN_RELATIVE_SHARE)
+    if model.is_divisible[group] and model.worker_counts[group] > 1:
+        tiers[is_idle & (tiers == _SHARED)] = _IDLE
+    tier, node_counts = tiers[is_allowed].min(), model.count_by_node(subtasks, group)[model.nodes]
+    is_allowed &= tiers == tier
+    if tier == _SHARED:
+        loads += _COLOCATION_PENALTY * node_counts
+        level = max(limit, model.mean_load)
+        loads = _predict_shared_loads(model, subtasks, work, thread_loads, loads, is_allowed, added_work, level)
+        max_count = max(1, min(max_count, len(np.unique(model.nodes[is_allowed])) // 4))
+    else:
+        # A worker that holds the group's state needs no transfer, and a used one no further process.
+        ranks = 4 * node_counts + 2 * (model.held_shares[group] == 0) + ~is_used
+        is_allowed &= ranks == ranks[is_allowed].min()
+    # Of equally loaded workers, that with the emptiest disk is preferred, which spreads the transfer too.
+    free_bytes = (model.free_bytes - model.sum_added_bytes(subtasks, shares))[model.nodes]
+    loads -= 1e-5 * bool(model.group_bytes[group]) * free_bytes / max(1.0, free_bytes.max())
+    workers = np.flatnonzero(is_allowed)
+    workers = workers[loads[workers].argsort(kind="stable")]
+    return np.asarray(workers[rank_within_keys(model.nodes[workers]) == 0][:max_count])
+
+
+def rank_within_keys(keys: Indexes) -> Indexes:
+    """Return, for each element, how many earlier ones have the same key."""
+    order = keys.argsort(kind="stable")
+    ranks = np.empty(len(keys), np.int64)
+    ranks[order] = np.arange(len(keys)) - keys[order].searchsorted(keys[order])
+    return ranks
+
+
+def _predict_shared_loads(
+    model: JobModel,
+    subtasks: Subtasks,
+    work: Floats,
+    thread_loads: Floats,
+    loads: Floats,
+    is_allowed: Mask,
+    added_work: float,
+    level: float,
+) -> Floats:
+    """Return loads without the work that the other workers of each subtask's group can take below level.
+
+    The allowed workers of one group compete for that slack in the order of their loads, so the groups with the most
+    slack get the most subtasks beside theirs, and all end with about the same headroom.
+    """
+    groups, workers, _ = subtasks
+    table, worker_count = model.build_table(subtasks), len(loads)
+    total_loads = np.maximum(thread_loads, table.sum_node_loads(thread_loads))
+    fractions = work / np.maximum(np.bincount(workers, work, worker_count), 1e-9)[workers]
+    slack = ((level - total_loads) * model.speeds)[workers] * fractions
+    other_slack = np.bincount(groups, slack)[groups] - slack
+    order = np.lexsort((loads[workers], ~is_allowed[workers]))
+    other_slack[order] -= rank_within_keys(groups[order]) * added_work
+    is_movable = model.is_divisible[groups] & (np.bincount(groups)[groups] > 1)
+    movable_work = np.clip(other_slack, 0, (1 - MIN_RELATIVE_SHARE) * work) * is_movable
+    # Among workers that can shed equally much, those whose groups keep the most headroom come first.
+    headroom = other_slack / np.maximum(model.group_loads, 1.0)[groups] * fractions * is_movable
+    relief: Floats = np.bincount(workers, movable_work + 0.5 * headroom.clip(-1, 1), worker_count) / model.speeds
+    return loads - relief

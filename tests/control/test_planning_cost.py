@@ -1,0 +1,55 @@
+"""The work of a cycle is counted in levellings, since no test may depend on the speed of its machine."""
+
+import pytest
+from msgspec.structs import replace
+
+from streamscale.control.pending_moves import MAX_AGE_S
+from streamscale.scheduler import candidates, levelling
+from tests.support.fake_cluster import CAPACITY, STARTUP_S, FakeCluster, start_cluster
+
+
+def count_calls(monkeypatch, module, name):
+    calls, function = [], getattr(module, name)
+    monkeypatch.setattr(module, name, lambda *arguments: calls.append(None) or function(*arguments))
+    return calls
+
+
+def count_spare_nodes(cluster):
+    return cluster.loop.spare_status.target_slots / CAPACITY.slot_count
+
+
+def test_move_that_waits_for_nodes_is_not_searched_in_every_cycle(monkeypatch):
+    cluster = start_cluster({"job": (40, 36.0)}, max_nodes=100)
+    calls = count_calls(monkeypatch, candidates, "level_job")
+    cluster.set_decision("job", 80, 72.0)
+    cluster.run_cycles(1)
+    first_count = len(calls)
+    cluster.run_cycles(int(MAX_AGE_S) - 1)
+    assert len(calls) == first_count > 0
+    cluster.run_cycles(STARTUP_S)
+    assert (len(cluster.get_slots("job")), cluster.request_count) == (80, 40 + count_spare_nodes(cluster))
+
+
+def test_many_simultaneous_scale_ups_are_divided_among_cycles(monkeypatch):
+    cluster = FakeCluster(max_nodes=1000)
+    for index in range(200):
+        cluster.submit_job(f"job{index}", 2, 1.8)
+    cluster.run_cycles(2 * STARTUP_S)
+    calls = count_calls(monkeypatch, candidates, "level_job")
+    for name in cluster.views:
+        cluster.set_decision(name, 4, 3.6)
+    cluster.run_cycles(1)
+    assert 0 < len(calls) <= 100
+    cluster.run_cycles(3 * STARTUP_S)
+    assert {len(cluster.get_slots(name)) for name in cluster.views} == {4}
+    assert cluster.request_count == 400 + count_spare_nodes(cluster)
+
+
+@pytest.mark.parametrize("subtask_count", [200, 3000])
+def test_passes_over_a_job_do_not_grow_with_its_size(monkeypatch, subtask_count):
+    cluster = start_cluster({"job": (subtask_count, 0.9 * subtask_count)}, max_nodes=5000)
+    for node_id in list(cluster.nodes)[::20]:
+        cluster.nodes[node_id] = replace(cluster.nodes[node_id], is_draining=True)
+    calls = count_calls(monkeypatch, levelling, "select_workers")
+    cluster.run_cycles(1)
+    assert 0 < len(calls) <= 40
