@@ -4,14 +4,15 @@ From the repository root, with etcd on PATH:
 
     python -m benchmarks.control_plane --jobs 4000 --coordinators 4 --directory /dev/shm/control-plane
 
-There is one node for every four jobs, and the checkpoint store is a directory. All jobs are submitted through the API
-before the first node joins. The run then measures their start, a steady period, and the loss of the leading
-controller, of a coordinator and of some nodes.
+There is one node for every 4 medium or 200 small jobs, and the checkpoint store is a directory. All jobs are submitted
+through the API before the first node joins. The run then measures their start, a steady period, and the loss of the
+leading controller, of a coordinator and of some nodes.
 """
 
 import argparse
 import contextlib
 import itertools
+import math
 import multiprocessing
 import os
 import random
@@ -35,7 +36,7 @@ from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.layout import list_shards
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.api import API_PREFIX
-from streamscale.cluster.config import PoolProviderConfig
+from streamscale.cluster.config import NodeSize, PoolProviderConfig
 from streamscale.cluster.controller.leader import MAX_HISTORY_WRITES_PER_S
 from streamscale.cluster.coordinator.service import garbage_process
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
@@ -47,13 +48,12 @@ from streamscale.storage.factory import open_store
 from tests.support.cluster import run_command
 from tests.support.reported_jobs import send_request
 
-JOBS_PER_NODE = 4
-AGENTS_PER_PROCESS = 125
+JOBS_PER_PROCESS = 500
 TARGET_UTILIZATION = 0.7
 STARTUP_TIMEOUT_S = 600
 CLIENT_COUNT = 8
 READER_COUNT = 8
-LOST_NODE_COUNT = 10
+LOST_JOB_COUNT = 40
 WARMUP_S = 20
 FAULT_DURATION_S = 15
 REQUEST_LOG_VARIABLE = "STORE_REQUEST_LOG"  # see request_counting/sitecustomize.py
@@ -71,12 +71,13 @@ def run_agent_process(log_path, *arguments):
     lightweight_agents.run_agents(*arguments)
 
 
-def start_agents(stack, cluster, node_count):
-    """Return the processes. The last one has LOST_NODE_COUNT agents."""
-    bounds, processes = [*range(0, node_count - LOST_NODE_COUNT, AGENTS_PER_PROCESS), node_count - LOST_NODE_COUNT], []
+def start_agents(stack, cluster, fleet, node_count):
+    """Return the processes. The agents of the last one have room for LOST_JOB_COUNT jobs or more."""
+    kept_count = node_count - math.ceil(LOST_JOB_COUNT / fleet.jobs_per_node)
+    bounds, processes = [*range(0, kept_count, JOBS_PER_PROCESS // fleet.jobs_per_node), kept_count], []
     for first, end in itertools.pairwise([*bounds, node_count]):
         node_ids = [f"node-{index:05d}" for index in range(first, end)]
-        arguments = (cluster.directory.logs / "agents.log", node_ids, cluster.access, cluster.credentials)
+        arguments = (cluster.directory.logs / "agents.log", fleet, node_ids, cluster.access, cluster.credentials)
         process = multiprocessing.get_context("spawn").Process(target=run_agent_process, args=arguments, daemon=True)
         process.start()
         stack.callback(process.kill)
@@ -84,8 +85,8 @@ def start_agents(stack, cluster, node_count):
     return processes
 
 
-def submit_jobs(client, job_count):
-    graph, fractions = lightweight_agents.GRAPH, lightweight_agents.BUSY_FRACTIONS
+def submit_jobs(client, fleet, job_count):
+    graph, fractions = lightweight_agents.GRAPH, fleet.busy_fractions
     demand = {
         name: GroupDemand(1, sum(fractions[operator] for operator in group.operators) / TARGET_UTILIZATION)
         for name, group in graph.groups.items()
@@ -231,11 +232,13 @@ def print_commit_gaps(store, periods):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--jobs", type=int, default=4000)
+    parser.add_argument("--job-size", choices=lightweight_agents.FLEETS, default="medium")
     parser.add_argument("--coordinators", type=int, default=4, help="at least 2")
     parser.add_argument("--duration-s", type=float, default=60, help="of the steady period")
     parser.add_argument("--directory", type=Path, required=True, help="a new directory, which keeps the logs")
     arguments = parser.parse_args()
-    directory, node_count = arguments.directory.resolve(), arguments.jobs // JOBS_PER_NODE
+    fleet = lightweight_agents.FLEETS[arguments.job_size]
+    directory, node_count = arguments.directory.resolve(), arguments.jobs // fleet.jobs_per_node
     directory.mkdir(parents=True)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     os.environ[REQUEST_LOG_VARIABLE] = str(directory / "requests")
@@ -249,6 +252,7 @@ def main():
         options = LocalClusterOptions(
             metadata_url=etcd.direct_url,
             provider=PoolProviderConfig(),
+            node_size=NodeSize(fleet.capacity.slot_count, fleet.capacity.memory_bytes >> 20),
             min_nodes=node_count,
             max_nodes=node_count,
             controller_count=2,
@@ -256,8 +260,8 @@ def main():
         )
         cluster = stack.enter_context(LocalCluster(directory / "cluster", options))
         client = cluster.create_client(timeout_s=120)
-        submit_jobs(client, arguments.jobs)
-        agents = start_agents(stack, cluster, node_count)
+        submit_jobs(client, fleet, arguments.jobs)
+        agents = start_agents(stack, cluster, fleet, node_count)
         wait_until_running(client, arguments.jobs)
         # The controller first stores the history entry of each job's start.
         time.sleep(WARMUP_S + arguments.jobs / MAX_HISTORY_WRITES_PER_S)
@@ -268,7 +272,7 @@ def main():
             "steady": lambda: measure_steady_period(cluster, client, etcd, roles, arguments.duration_s),
             "controller killed": lambda: measure_controller_failover(client, leader),
             "coordinator killed": lambda: kill_and_wait(cluster.coordinators[0]),
-            f"{LOST_NODE_COUNT} nodes killed": lambda: kill_and_wait(agents[-1]),
+            "nodes killed": lambda: kill_and_wait(agents[-1]),
         }.items():
             started_s = time.time()
             run_period()

@@ -7,6 +7,7 @@ import asyncio
 import gc
 import random
 import time
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -39,10 +40,6 @@ GRAPH = JobGraph(
     ),
     key_group_count=64,
 )
-CAPACITY = NodeCapacity(slot_count=2, memory_bytes=4 << 30, disk_bytes=8 << 30)
-RECORD_RATE = 1000
-# Two jobs fill a slot at the target utilization.
-BUSY_FRACTIONS = {"events": 0.05, "count": 0.22, "output": 0.05}
 STATE_BYTES = 1 << 20
 COMPACTION_INTERVAL = 10  # checkpoints
 PAYLOAD = bytes(2048)  # of each state segment and output part; a node's output is then too large for the manifest
@@ -50,10 +47,26 @@ PAYLOAD = bytes(2048)  # of each state segment and output part; a node's output 
 command_decoder = msgspec.msgpack.Decoder(protocol.WorkerCommand)
 
 
+class Fleet(NamedTuple):
+    capacity: NodeCapacity
+    jobs_per_node: int
+    record_rate: int  # of each job
+    busy_fractions: dict[str, float]
+
+
+FLEETS = {
+    # Two jobs fill a slot at the target utilization.
+    "medium": Fleet(NodeCapacity(2, 4 << 30, 8 << 30), 4, 1000, {"events": 0.05, "count": 0.22, "output": 0.05}),
+    "small": Fleet(NodeCapacity(4, 16 << 30, 8 << 30), 200, 50, {"events": 0.003, "count": 0.005, "output": 0.002}),
+}
+
+
 class StubWorker:
     """Has the interface of agent.worker_process.WorkerProcess."""
 
-    def __init__(self, emit):
+    def __init__(self, fleet, emit):
+        self.has_long_epochs = False
+        self._fleet = fleet
         self.start_finished = asyncio.Event()
         self.killed = asyncio.Event()
         self.exit = None
@@ -88,12 +101,15 @@ class StubWorker:
                     self._adopt_assignment(self._next_assignment)
                 if self._key_groups:
                     self._emit(self._process_epoch(command))
+                self.has_long_epochs = command.spacing_s > 0
+                if self.has_long_epochs:
+                    self.report_metrics()
 
     def report_metrics(self):
         if self._assignment is None:
             return
         elapsed_s = time.time() - self._generation_started_s
-        record_count = int(RECORD_RATE * elapsed_s)
+        record_count = int(self._fleet.record_rate * elapsed_s)
         operators = {
             name: OperatorMetrics(
                 subtask_count=1,
@@ -106,7 +122,7 @@ class StubWorker:
                 state_bytes=STATE_BYTES * (name == "count"),
                 max_busy_fraction=fraction,
             )
-            for name, fraction in BUSY_FRACTIONS.items()
+            for name, fraction in self._fleet.busy_fractions.items()
             if GRAPH.group_names[name] in self._key_groups
         }
         self._emit(protocol.MetricsReport(self._attempt, self._assignment.generation, operators))
@@ -140,12 +156,15 @@ class StubWorker:
     def _process_epoch(self, start):
         now_s = time.time()
         span_s, self._epoch_started_s = now_s - self._epoch_started_s, now_s
-        work_s, record_count = span_s * sum(BUSY_FRACTIONS.values()), round(span_s * RECORD_RATE)
+        work_s, record_count = (
+            span_s * sum(self._fleet.busy_fractions.values()),
+            round(span_s * self._fleet.record_rate),
+        )
         done = protocol.EpochDone(self._attempt, start.epoch, work_s, record_count)
         done.loads = self._loads if start.reports_loads else {}
         if "events" in self._key_groups:
             done.origins = {"events": protocol.OriginReport(work_s, record_count, record_count)}
-            done.offsets = {"events": {0: int(now_s * RECORD_RATE)}}
+            done.offsets = {"events": {0: int(now_s * self._fleet.record_rate)}}
         if start.is_checkpoint and "count" in self._key_groups:
             self._checkpoint_count += 1
             is_full = start.allow_new_bases and self._checkpoint_count % COMPACTION_INTERVAL == 0
@@ -159,11 +178,12 @@ class StubWorker:
 class StubLauncher:
     """Has the interface of agent.launcher.WorkerLauncher."""
 
-    def __init__(self, node_id):
+    def __init__(self, fleet, node_id):
+        self._fleet = fleet
         self._node_id = node_id
 
     def create_process(self, _job, on_event):
-        return StubWorker(on_event)
+        return StubWorker(self._fleet, on_event)
 
     async def run_process(self, process, _job, slot_index, _program, _outline):
         process.slot = Slot(self._node_id, slot_index)
@@ -171,27 +191,28 @@ class StubLauncher:
         await process.killed.wait()
 
 
-async def run_agent(node_id, credentials, metadata, store):
+async def run_agent(fleet, node_id, credentials, metadata, store):
     async with asyncio.TaskGroup() as tasks:
         await asyncio.sleep(random.uniform(0, 5))
-        node = Node(node_id, CAPACITY, StubLauncher(node_id), store, tasks)
+        node = Node(node_id, fleet.capacity, StubLauncher(fleet, node_id), store, tasks)
         listener = await serve_release_requests(credentials, "127.0.0.1", node_id, node.set_released)
         links = CoordinatorLinks(credentials, lambda: AgentHello(node_id, node.get_status()), node.handle_command)
         tasks.create_task(links.run(metadata))
-        tasks.create_task(keep_registered(metadata, NodeRecord(node_id, listener.address, CAPACITY)))
+        tasks.create_task(keep_registered(metadata, NodeRecord(node_id, listener.address, fleet.capacity)))
         while True:
             for worker in node.list_workers():
-                worker.process.report_metrics()
+                if not worker.process.has_long_epochs:
+                    worker.process.report_metrics()
             for _ in range(round(1 / HEARTBEAT_INTERVAL_S)):
                 node.queue_metrics()
                 links.send_heartbeats(node.get_status())
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
 
-def run_agents(node_ids, access, credentials):
+def run_agents(fleet, node_ids, access, credentials):
     async def run_all():
         metadata, store = open_metadata_store(access.metadata_url, credentials), open_store(access.store_url)
-        await asyncio.gather(*(run_agent(node_id, credentials, metadata, store) for node_id in node_ids))
+        await asyncio.gather(*(run_agent(fleet, node_id, credentials, metadata, store) for node_id in node_ids))
 
     configure_logging("agent")
     gc.set_threshold(PYTHON_GC_THRESHOLD)  # a collection pauses all agents of the process

@@ -31,12 +31,26 @@ def list_shards(store: ObjectStore) -> list[str]:
 
 
 def list_candidate_shards(store: ObjectStore, job: str) -> list[str]:
-    """Return the shards whose logs may have job. A log in format version 1 has no job markers."""
-    if shards := _list_names(store, _JOB_MARKER_PREFIX + job):
-        return shards
-    shards = list_shards(store)
-    has_terms = store.map_reads(lambda shard: ShardObjects(store, shard).is_superseded(LEGACY_TERM.number), shards)
-    return [shard for shard, has_term in zip(shards, has_terms, strict=True) if not has_term]
+    return ShardSearch(store).list_candidate_shards(job)
+
+
+class ShardSearch:
+    """Finds the logs of jobs. Those in format version 1 have no job markers, and none is created any more."""
+
+    def __init__(self, store: ObjectStore) -> None:
+        self._store = store
+        self._may_have_legacy_logs = True
+
+    def list_candidate_shards(self, job: str) -> list[str]:
+        """Return the shards whose logs may have job."""
+        store = self._store
+        if (shards := _list_names(store, _JOB_MARKER_PREFIX + job)) or not self._may_have_legacy_logs:
+            return shards
+        shards = list_shards(store)
+        has_terms = store.map_reads(lambda shard: ShardObjects(store, shard).is_superseded(LEGACY_TERM.number), shards)
+        # A store without any log may still be restored from a backup.
+        self._may_have_legacy_logs = not (shards and all(has_terms))
+        return [shard for shard, has_term in zip(shards, has_terms, strict=True) if not has_term]
 
 
 class ShardObjects:

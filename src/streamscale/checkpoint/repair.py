@@ -1,5 +1,6 @@
 """Continues a shard's log from the last entry before a damaged one."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 
 from streamscale.checkpoint.chain import ChainReader, LogDamagedError
 from streamscale.checkpoint.deletions import find_deletions
-from streamscale.checkpoint.layout import ShardObjects, list_candidate_shards
+from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.log import ManifestLog
 from streamscale.checkpoint.log_head import find_lost_entries, read_head
 from streamscale.checkpoint.manifest import JobCommit
@@ -26,10 +27,10 @@ class Repair(NamedTuple):
     epochs: dict[str, int]  # by job: the checkpoint from which it resumes
 
 
-def find_damaged_shards(store: ObjectStore, job: str) -> dict[str, LogDamagedError]:
-    """Return the damage that repair_log would discard, by shard whose log may have job."""
+def find_damaged_shards(store: ObjectStore, shards: Iterable[str]) -> dict[str, LogDamagedError]:
+    """Return the damage that repair_log would discard, by shard."""
     damages = {}
-    for shard in list_candidate_shards(store, job):
+    for shard in shards:
         objects = ShardObjects(store, shard)
         with suppress(StoredFormatError):  # No repair helps with unreadable snapshots, or a later format version.
             if damage := _read_intact_state(objects, ChainReader(objects))[1]:

@@ -13,6 +13,7 @@ import msgspec
 
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.cluster import api
+from streamscale.cluster.connection_pool import ConnectionPool
 from streamscale.errors import ClusterUnavailableError, InvalidInputError, NotFoundError
 from streamscale.graph.spec import validate_name
 from streamscale.transport.addresses import format_address
@@ -44,6 +45,7 @@ class ClusterClient:
         self._headers = {"Authorization": f"Bearer {credentials.token}", "Content-Type": "application/json"}
         self.credentials = credentials
         self._timeout_s = timeout_s
+        self._pool = ConnectionPool(min(ATTEMPT_TIMEOUT_S, timeout_s))
         self.leader_url = ""
         self._accepts_unconfirmed = True  # see api.UNCONFIRMED_HEADER
 
@@ -192,22 +194,14 @@ class ClusterClient:
         self, url: str, method: str, path: str, body: bytes | None, headers: dict[str, str]
     ) -> tuple[int, bytes, bool]:
         parts = urlsplit(url)
-        timeout_s = min(ATTEMPT_TIMEOUT_S, self._timeout_s)
         tls_context = self.credentials.get_client_context(parts.hostname or "")
         if (parts.scheme == "https") != bool(tls_context):
             expected = "https://, because the credentials have" if tls_context else "http://, or credentials with"
             raise InvalidInputError(f"controller URL {url} needs {expected} TLS certificates")
-        connection = (
-            http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=tls_context)
-            if tls_context
-            else http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
+        response, content = self._pool.send_request(
+            parts.netloc, tls_context, method, api.API_PREFIX + path, body, headers
         )
-        try:
-            connection.request(method, api.API_PREFIX + path, body, headers)
-            response = connection.getresponse()
-            return response.status, response.read(), api.UNCONFIRMED_HEADER in response.headers
-        finally:
-            connection.close()
+        return response.status, content, api.UNCONFIRMED_HEADER in response.headers
 
 
 def format_api_url(host: str, port: int, credentials: Credentials) -> str:

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from streamscale.checkpoint.chain import ChainReader
 from streamscale.checkpoint.identity import derive_job_id
-from streamscale.checkpoint.layout import ShardObjects, list_candidate_shards
+from streamscale.checkpoint.layout import ShardObjects, ShardSearch
 from streamscale.checkpoint.manifest import JobDefinition
 from streamscale.checkpoint.repair import REPAIR_HINT, find_damaged_shards
 from streamscale.checkpoint.shard_state import CommittedJob
@@ -78,14 +78,14 @@ def load_logged_job(store: ObjectStore, record: JobRecord) -> LoggedJob:
     return LoggedJob(job, {*operators, *job.offsets, *job.output_counts})
 
 
-def recover_record(store: ObjectStore, new_record: JobRecord) -> JobRecord:
+def recover_record(store: ObjectStore, new_record: JobRecord, search: ShardSearch | None = None) -> JobRecord:
     """Return the record that a submission continues if the metadata store has none of its name.
 
     If new_record has no shard, it is only a name to look up, and its graph is not checked.
     """
-    if damage := next(iter(find_damaged_shards(store, new_record.name).values()), None):
+    shards = (search or ShardSearch(store)).list_candidate_shards(new_record.name)
+    if damage := next(iter(find_damaged_shards(store, shards).values()), None):
         raise InvalidInputError(f"cannot read the state of job {new_record.name!r}: {damage}; {REPAIR_HINT}")
-    shards = list_candidate_shards(store, new_record.name)
     jobs = {shard: load_logged_job(store, replace(new_record, shard=shard)).committed for shard in shards}
     jobs = {shard: job for shard, job in jobs.items() if job.attempt or job.definition}
     if not jobs:

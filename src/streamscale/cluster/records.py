@@ -204,6 +204,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     state_bytes: dict[str, int] = {}  # by forward group; known even while the job does not run
     # By forward group, while the job awaits a placement: the sizes of select_large_key_groups.
     large_key_group_bytes: dict[str, list[int]] = {}
+    busy_slots: float = 0.0  # over the last few seconds; a controller evaluates a job sooner when it changes
     worker_memory_bytes: int = 0  # what each worker should reserve; 0 until this coordinator has a measurement
     committed_epoch: int = 0
     last_commit_time_s: float | None = None

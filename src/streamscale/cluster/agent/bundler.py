@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from itertools import chain
 from typing import NamedTuple
 
 from streamscale.checkpoint.bundle import BundleKind, BundlePart, generate_bundle_path, write_bundle
@@ -46,6 +47,7 @@ class Bundler:
         # By job: the start times of its last two checkpoints.
         self._recent_starts_s: dict[str, tuple[float, float]] = {}
         self._queued: list[_Upload] = []
+        self._queued_epochs: dict[str, int] = {}  # by job: the oldest in _queued
         self._queued_bytes = 0
         self._queued_tick_s = 0.0
         self._latest_write: asyncio.Task[None] | None = None
@@ -73,6 +75,7 @@ class Bundler:
             # A deep job has several checkpoints in flight, and the oldest one commits next.
             self._queued_tick_s = min(self._queued_tick_s, start_s)
             self._queued.append(_Upload(job, slot_index, event))
+            self._queued_epochs[job] = min(event.epoch, self._queued_epochs.get(job, event.epoch))
             self._queued_bytes += sum(len(data) for _, data in [*event.pending_segments, *event.pending_outputs])
         else:
             self._send_event(RelayedEvent(job, slot_index, event))
@@ -84,18 +87,19 @@ class Bundler:
 
     def _is_tick_complete(self) -> bool:
         # A recovery or a switch starts several checkpoints within one tick. The first must not wait for the others.
-        oldest_last = sorted(self._queued, key=lambda upload: -upload.event.epoch)
-        queued_epochs = {upload.job: upload.event.epoch for upload in oldest_last}
-        times_s = [
+        queued_epochs = self._queued_epochs
+        started_s = (
             start_s
             for (job, _, epoch), start_s in self._start_times_s.items()
             if epoch <= queued_epochs.get(job, epoch)
-        ]
+        )
         # A small job can finish before another job's coordinator has started its checkpoint of the same tick.
-        for job in self._recent_starts_s.keys() - queued_epochs.keys():
-            previous_s, latest_s = self._recent_starts_s[job]
-            times_s.append(2 * latest_s - previous_s)
-        return all(abs(time_s - self._queued_tick_s) > _TICK_WIDTH_S for time_s in times_s)
+        expected_s = (
+            2 * latest_s - previous_s
+            for job, (previous_s, latest_s) in self._recent_starts_s.items()
+            if job not in queued_epochs
+        )
+        return all(abs(time_s - self._queued_tick_s) > _TICK_WIDTH_S for time_s in chain(started_s, expected_s))
 
     def _flush_queue(self) -> None:
         if self._timer:
@@ -105,7 +109,7 @@ class Bundler:
             self._timer = self._loop.call_later(MAX_DELAY_S, self._flush_queue)
             return
         self._latest_write = self._tasks.create_task(self._store_uploads(self._queued))
-        self._queued, self._queued_bytes = [], 0
+        self._queued, self._queued_epochs, self._queued_bytes = [], {}, 0
 
     async def _store_uploads(self, uploads: list[_Upload]) -> None:
         states, outputs = _list_parts(uploads, is_output=False), _list_parts(uploads, is_output=True)

@@ -1,6 +1,8 @@
 """The jobs and workers on a node: applies coordinators' commands and routes workers' events."""
 
 import asyncio
+import math
+import time
 from dataclasses import dataclass, field
 
 import msgspec
@@ -29,11 +31,14 @@ from streamscale.cluster.node_protocol import (
 from streamscale.cluster.records import ProgramRef
 from streamscale.graph.outline import GraphOutline
 from streamscale.protocol.worker import (
+    Commit,
     Deploy,
     EpochDone,
     Failed,
     InputFileDeleted,
     MetricsReport,
+    PollSources,
+    Progress,
     Stalled,
     StartEpoch,
     WorkerEvent,
@@ -41,6 +46,9 @@ from streamscale.protocol.worker import (
 from streamscale.scheduler.admission import find_refusal
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectStore
+
+# Every coordinator decodes the whole status, so changed reservations wait this long for each job on the node.
+_RESERVATION_DELAY_PER_JOB_S = 0.004
 
 logger = structlog.get_logger()
 
@@ -55,6 +63,8 @@ class Worker:
     is_deployed: bool = False
     # The failure may have left the job's modules or connections broken, so the next attempt gets a new process.
     has_failed: bool = False
+    has_long_epochs: bool = False  # see StartEpoch.spacing_s
+    is_between_epochs: bool = False  # it has finished a long epoch or a poll, and needs less watching until the next
     account: WorkerAccount = field(default_factory=WorkerAccount)
 
     def is_in_attempt(self, attempt: int) -> bool:
@@ -87,6 +97,8 @@ class Node:
         self._jobs: dict[str, _Job] = {}
         # Kept after a job has left the node, to fence its earlier coordinators.
         self._latest_attempts: dict[str, int] = {}
+        self._hosted_jobs: dict[str, HostedJob] = {}  # for get_status
+        self._hosted_jobs_due_s = 0.0  # when they are out of date
         self._is_released = False
         self._is_terminating = False
         self._store_monitor = StoreMonitor(store)
@@ -96,15 +108,17 @@ class Node:
         return [worker for job in self._jobs.values() for worker in job.workers.values()]
 
     def get_status(self) -> NodeStatus:
-        jobs = {
-            name: HostedJob(
-                self._latest_attempts[name],
-                {slot_index: worker.account.reservation for slot_index, worker in job.workers.items()},
-            )
-            for name, job in self._jobs.items()
-        }
+        if time.monotonic() >= self._hosted_jobs_due_s:
+            self._hosted_jobs_due_s = math.inf
+            self._hosted_jobs = {
+                name: HostedJob(
+                    self._latest_attempts[name],
+                    {slot_index: worker.account.reservation for slot_index, worker in job.workers.items()},
+                )
+                for name, job in self._jobs.items()
+            }
         is_accepting = not (self._is_released or self._is_terminating)
-        return NodeStatus(self._capacity, jobs, is_accepting, self._store_monitor.error)
+        return NodeStatus(self._capacity, self._hosted_jobs, is_accepting, self._store_monitor.error)
 
     def set_released(self, is_released: bool) -> bool:
         """Return False, and change nothing, if the node cannot be released because it has workers."""
@@ -129,7 +143,7 @@ class Node:
             return
         job = self._jobs.get(command.job) or _Job(command.job, link)
         if command.attempt != self._latest_attempts.get(command.job):
-            job.epoch_reports = EpochReportCollector()
+            job.epoch_reports, self._hosted_jobs_due_s = EpochReportCollector(), 0.0
         self._latest_attempts[command.job] = command.attempt
         job.link = link
         if not isinstance(command, SetWorkers):
@@ -153,6 +167,9 @@ class Node:
                 self._bundler.cancel_checkpoints(job.name, slot_index)
             elif isinstance(command, StartEpoch) and command.is_checkpoint and not command.is_leaving:
                 self._bundler.expect_checkpoint(job.name, slot_index, command.epoch)
+            if not isinstance(command, Commit):
+                worker.has_long_epochs = isinstance(command, StartEpoch | PollSources) and command.spacing_s > 0
+                worker.is_between_epochs = False
             if id(command) not in frames:
                 frames[id(command)] = msgspec.msgpack.encode(command)
             worker.process.send_frame(frames[id(command)])
@@ -175,6 +192,8 @@ class Node:
 
     def _set_workers(self, job: _Job, command: SetWorkers) -> None:
         is_request = command.request_id != 0
+        delay_s = 0.0 if is_request else _RESERVATION_DELAY_PER_JOB_S * (len(self._jobs) - 1)
+        self._hosted_jobs_due_s = min(self._hosted_jobs_due_s, time.monotonic() + delay_s)
         for worker in list(job.workers.values()):
             spec = command.workers.get(worker.slot_index)
             if spec is None or (is_request and not _is_reusable(worker, command, spec.min_attempt)):
@@ -207,6 +226,7 @@ class Node:
     def _remove_worker(self, job: _Job, worker: Worker) -> None:
         worker.process.kill("was stopped")
         del job.workers[worker.slot_index]
+        self._hosted_jobs_due_s = 0.0
         job.metrics.remove_worker(worker.slot_index)
         self._bundler.cancel_checkpoints(job.name, worker.slot_index)
         if not job.workers:
@@ -240,11 +260,13 @@ class Node:
             return
         if isinstance(event, MetricsReport):
             worker.account.record_metrics(event)
+            worker.is_between_epochs = worker.has_long_epochs
             job.metrics.add_report(worker.slot_index, event, asyncio.get_running_loop().time())
             self._send_due_metrics(job)
         elif isinstance(event, InputFileDeleted):
             self._deleted_files.hold_file(worker.process, event)
         elif not isinstance(event, EpochDone):
+            worker.has_long_epochs &= not isinstance(event, Progress)
             self._send_event(RelayedEvent(job.name, worker.slot_index, event))
             if isinstance(event, Failed) and event.is_persistent:
                 worker.has_failed = True

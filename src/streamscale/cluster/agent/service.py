@@ -15,6 +15,7 @@ from streamscale.cluster.agent.coordinator_links import CoordinatorLinks
 from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.node import Node
+from streamscale.cluster.agent.priority import lower_worker_priority
 from streamscale.cluster.agent.registration import keep_registered
 from streamscale.cluster.agent.release import serve_release_requests
 from streamscale.cluster.agent.watchdog import watch_workers
@@ -77,6 +78,7 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
                         node.list_workers, fork_client.server_pid, capacity.memory_bytes, config.hang_timeout_s
                     )
                 )
+                tasks.create_task(lower_worker_priority(node.list_workers, fork_client.server_pid, capacity.slot_count))
                 tasks.create_task(_send_heartbeats(node, links))
                 await terminating.wait()
                 await _wait_until_drained(node, config.drain_timeout_s)

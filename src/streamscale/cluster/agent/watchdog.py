@@ -1,6 +1,7 @@
 """Kills a worker that hangs, is stopped or exhausts the node's memory, so that the other jobs keep running."""
 
 import asyncio
+import itertools
 import re
 from collections import Counter
 from collections.abc import Callable
@@ -20,6 +21,10 @@ _MAX_STOPPED_CHECK_COUNT = 4
 _MAX_HANG_TIMEOUT_MULTIPLE = 16
 # The rest is the margin for what workers allocate between two checks.
 _USABLE_MEMORY_FRACTION = 0.9
+# A worker between long epochs is measured at every such check.
+_IDLE_CHECK_COUNT = 12
+# Workers copy shared pages slowly, so their amount is measured again only after this many checks.
+_SHARED_MEMORY_CHECK_COUNT = 240
 _PROPORTIONAL_ANONYMOUS_KIB = re.compile(rb"^Pss_Anon:\s+(\d+)", re.MULTILINE)
 
 
@@ -28,14 +33,23 @@ async def watch_workers(
 ) -> None:
     hang_counts = Counter[ProgramRef]()
     stopped_counts = Counter[bytes]()
-    while True:
+    shared_sizes: dict[int, int] = {}
+    for check_index in itertools.count():
         await asyncio.sleep(_INTERVAL_S)
         workers = {worker.process.pid: worker for worker in list_workers() if worker.process.pid}
         for worker in workers.values():
             _check_progress(worker, hang_timeout_s, hang_counts)
-        stopped_counts = _check_stopped(workers, stopped_counts)
+        active = {pid: worker for pid, worker in workers.items() if not worker.is_between_epochs}
+        stopped_counts = _check_stopped(active, stopped_counts)
+        if check_index % _SHARED_MEMORY_CHECK_COUNT == 0:
+            shared_sizes.clear()
         if workers:
-            await _check_memory(workers, fork_server_pid, memory_bytes)
+            server_bytes = read_anonymous_bytes(fork_server_pid)
+            for pid, worker in (active if check_index % _IDLE_CHECK_COUNT else workers).items():
+                worker.account.memory_bytes = max(0, read_anonymous_bytes(pid) - server_bytes)
+            sizes = {pid: server_bytes + worker.account.memory_bytes for pid, worker in workers.items()}
+            sizes |= {getpid(): read_anonymous_bytes(getpid()), fork_server_pid: server_bytes}
+            await _check_memory(workers, sizes, shared_sizes, memory_bytes)
 
 
 def _check_progress(worker: Worker, hang_timeout_s: float, hang_counts: Counter[ProgramRef]) -> None:
@@ -69,15 +83,17 @@ def _read_stop_signature(pid: int) -> bytes:
     return b""
 
 
-async def _check_memory(workers: dict[int, Worker], fork_server_pid: int, memory_bytes: int) -> None:
+async def _check_memory(
+    workers: dict[int, Worker], anonymous_sizes: dict[int, int], shared_sizes: dict[int, int], memory_bytes: int
+) -> None:
+    """anonymous_sizes count the fork server's pages in each process. shared_sizes keeps the excess, by process ID."""
     limit_bytes = memory_bytes * _USABLE_MEMORY_FRACTION
-    sizes = {pid: read_anonymous_bytes(pid) for pid in [getpid(), fork_server_pid, *workers]}
-    for pid, worker in workers.items():
-        worker.account.memory_bytes = max(0, sizes[pid] - sizes[fork_server_pid])
-    if sum(sizes.values()) <= limit_bytes or any(worker.process.is_killed for worker in workers.values()):
+    estimated_bytes = sum([size - shared_sizes.get(pid, 0) for pid, size in anonymous_sizes.items()])
+    if estimated_bytes <= limit_bytes or any(worker.process.is_killed for worker in workers.values()):
         return
-    # That sum counts the pages shared with the fork server once per worker. The exact one is slower to read.
-    sizes = await asyncio.to_thread(lambda: {pid: _read_proportional_bytes(pid) for pid in sizes})
+    # The exact sizes take a millisecond each.
+    sizes = await asyncio.to_thread(lambda: {pid: _read_proportional_bytes(pid) for pid in anonymous_sizes})
+    shared_sizes.update((pid, max(0, anonymous_sizes[pid] - size)) for pid, size in sizes.items())
     if sum(sizes.values()) > limit_bytes:
         pid = max(workers, key=sizes.__getitem__)
         workers[pid].process.kill(

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import DAY_S, JobSettings
+from streamscale.checkpoint.layout import list_candidate_shards
 from streamscale.checkpoint.repair import find_damaged_shards
 from streamscale.cluster import api
 from streamscale.cluster.controller.archive import FLEET_NAME
@@ -385,7 +386,8 @@ async def _find_unused_damaged_shard(leader: Leader, name: str) -> str | None:
     """A shard with jobs is repaired through one of them, whose status shows whether a coordinator still runs it."""
     with suppress(InvalidInputError, StoreError):
         validate_name("job name", name)
-        damages = await asyncio.to_thread(find_damaged_shards, leader.store, name)
+        shards = await asyncio.to_thread(list_candidate_shards, leader.store, name)
+        damages = await asyncio.to_thread(find_damaged_shards, leader.store, shards)
         return min(damages.keys() - {job.record.shard for job in leader.table.jobs.values()}, default=None)
     return None
 

@@ -35,19 +35,21 @@ from streamscale.transport.credentials import Credentials
 TICK_INTERVAL_S = 0.1
 # Planning pauses for this multiple of its own duration, which leaves time for the evaluation of many jobs.
 PLANNING_PAUSE_FACTOR = 4.0
+PLANNING_PAUSE_PER_JOB_S = 0.0015  # beyond its own duration, at most
 MAX_PLANNING_PAUSE_S = 3.0
 # The pause is extended up to this multiple while no job has changed or waits for a placement.
 IDLE_PLANNING_PAUSE_FACTOR = 20.0
 MAX_IDLE_PLANNING_PAUSE_S = 1.0
 SLOW_CYCLE_S = 2.0
 # All jobs are evaluated in rotation, at this rate or at the one that completes a pass in MAX_PASS_DURATION_S.
-EVALUATIONS_PER_S = 700.0
-MAX_PASS_DURATION_S = 7.0
+EVALUATIONS_PER_S = 250.0
+MAX_PASS_DURATION_S = 18.0
 PRIORITY_EVALUATIONS_PER_S = 300.0  # in a second rotation, of the jobs with TrackedJob.has_priority
 # A job without new metrics is still evaluated, so that its policy can defer or follow a schedule.
-IDLE_EVALUATION_INTERVAL_S = 2.0
+IDLE_EVALUATION_INTERVAL_S = 3.5
 MAX_HISTORY_WRITES_PER_S = 100
 MAX_PERIODIC_WRITES_PER_S = 10
+MAX_SMALL_JOB_WRITES_PER_S = 1  # besides those, for jobs without parallel subtasks, whose state matters least
 PERIODIC_WRITE_INTERVAL_S = 10.0
 STATIC_ESTIMATES_PER_S = 100.0
 EXPIRY_INTERVAL_S = 5.0
@@ -129,7 +131,9 @@ class Leader:
                 duration_s = time.monotonic() - started_s
             if duration_s > SLOW_CYCLE_S:
                 logger.warning("slow planning cycle", duration_s=duration_s)
-            pause_s = min(duration_s * PLANNING_PAUSE_FACTOR, duration_s + len(self.table.jobs) / EVALUATIONS_PER_S)
+            pause_s = min(
+                duration_s * PLANNING_PAUSE_FACTOR, duration_s + len(self.table.jobs) * PLANNING_PAUSE_PER_JOB_S
+            )
             await asyncio.sleep(min(max(TICK_INTERVAL_S, pause_s), MAX_PLANNING_PAUSE_S))
             due_s = started_s + min(duration_s * IDLE_PLANNING_PAUSE_FACTOR, MAX_IDLE_PLANNING_PAUSE_S)
             while (remaining_s := due_s - time.monotonic()) > 0 and not self.driver.has_pending_changes():
@@ -205,10 +209,12 @@ class Leader:
             await self._remove_deleted_jobs()  # here, so that no write of their records is in flight
             now_s = time.monotonic()
             names = [FLEET_NAME, *self.external.jobs, *(job.name for job in self.table.jobs.values() if job.is_active)]
-            due = [name for name in names if now_s - saved_at_s.setdefault(name, now_s) >= PERIODIC_WRITE_INTERVAL_S]
+            due = {name for name in names if now_s - saved_at_s.setdefault(name, now_s) >= PERIODIC_WRITE_INTERVAL_S}
+            small = {name for name in due & self.table.jobs.keys() if not self.table.jobs[name].is_parallel}
             selected = set[str]()
             for candidates, limit in (
-                (due, MAX_PERIODIC_WRITES_PER_S),
+                (due - small, MAX_PERIODIC_WRITES_PER_S),
+                (small, MAX_SMALL_JOB_WRITES_PER_S),
                 (self.archive.unsaved_names, MAX_HISTORY_WRITES_PER_S),
             ):
                 selected.update(sorted(candidates, key=lambda name: saved_at_s.get(name, 0.0))[:limit])

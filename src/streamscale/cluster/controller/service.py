@@ -1,6 +1,7 @@
 """The controller process. It serves HTTP throughout, and alternates between standby and leader."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
@@ -22,12 +23,15 @@ from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import Credentials, load_credentials
 
 SHUTDOWN_TIMEOUT_S = 1.0
+# A submission waits for five store requests, so the default of a thread per core would limit their rate.
+IO_THREAD_COUNT = 32
 
 logger = structlog.get_logger()
 
 
 async def run_controller(config: ControllerConfig) -> None:
     """Run until cancelled."""
+    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREAD_COUNT))
     credentials = load_credentials(Path(config.access.credentials_directory))
     store = open_store(config.access.store_url)
     metadata = open_metadata_store(config.access.metadata_url, credentials)

@@ -28,6 +28,8 @@ SUMMARY_TIMEOUT_S = 6.0
 OUTCOME_TIMEOUT_S = 1.5
 # Workers report once a second, so the first metrics of an attempt or a generation are normally incomplete.
 FIRST_METRICS_TIMEOUT_S = 3.0
+# A smaller change of a job's busy slots can wait for its turn. The absolute one exceeds the noise of a tiny job.
+LOAD_TOLERANCE, LOAD_TOLERANCE_SLOTS = 0.1, 0.005
 
 
 class SummaryHeader(msgspec.Struct, gc=False):
@@ -39,6 +41,7 @@ class SummaryHeader(msgspec.Struct, gc=False):
     attempt: int
     generation: int
     reason: str = ""
+    busy_slots: float = 0.0
     worker_memory_bytes: int = 0
     freshness_s: float | None = None
     lost_nodes: tuple[str, ...] = ()
@@ -65,7 +68,8 @@ class TrackedJob:
         self.backlog: int | None = None
         self._arrivals = ArrivalRateMeter()
         self._state_bytes: dict[str, int] = {}  # by operator
-        self._is_parallel = False
+        self.is_parallel = False
+        self._evaluated_slots = math.inf  # JobSummary.busy_slots as of consume_metrics
         self._summary: JobSummary | None = None
         self._header: SummaryHeader | None = None
         # A newer summary that differs from _summary only in its measurements.
@@ -96,9 +100,14 @@ class TrackedJob:
 
     @property
     def has_priority(self) -> bool:
-        """Whether the job is large, or is falling behind, so that a delayed decision would cost the most."""
-        freshness_s = (self._header.freshness_s if self._header else None) or 0.0
-        return self._is_parallel or freshness_s > self._priority_freshness_s
+        """Whether the job is large, falls behind or has another load, so that a delayed decision would cost most."""
+        if (header := self._header) is None or header.state == "cancelled":
+            return False
+        is_changed = not math.isclose(
+            header.busy_slots, self._evaluated_slots, rel_tol=LOAD_TOLERANCE, abs_tol=LOAD_TOLERANCE_SLOTS
+        )
+        is_changed &= header.state == "running"
+        return self.is_parallel or is_changed or (header.freshness_s or 0.0) > self._priority_freshness_s
 
     @property
     def is_active(self) -> bool:
@@ -128,7 +137,9 @@ class TrackedJob:
         One that differs only in its measurements is not decoded until it is read.
         """
         known = self._header if header.attempt != UNKNOWN_ATTEMPT else None
-        if known and known == msgspec.structs.replace(header, time_s=known.time_s, freshness_s=known.freshness_s):
+        if known and known == msgspec.structs.replace(
+            header, time_s=known.time_s, freshness_s=known.freshness_s, busy_slots=known.busy_slots
+        ):
             self._header, self._encoded_summary, self._summary_received_at_s = header, encoded, now_s
             self._summary_sent_at_s = self._coordinator_clock.convert_time(header.time_s, now_s)
             if self._running_status:
@@ -156,7 +167,7 @@ class TrackedJob:
         if previous and _get_control_fields(previous) == _get_control_fields(summary):
             return False
         self.parallelism = get_parallelism(summary.placement)
-        self._is_parallel = any(count > 1 for count in self.parallelism.values())
+        self.is_parallel = any(count > 1 for count in self.parallelism.values())
         is_rescaled = summary.last_rescale and summary.last_rescale.generation == summary.generation
         if previous and summary.placement and not is_rescaled:
             self._abandoned_node_ids |= get_node_ids(previous.placement) - get_node_ids(summary.placement)
@@ -190,6 +201,7 @@ class TrackedJob:
         if not (self.summary and self.summary.metrics and self.has_new_metrics):
             return None
         metrics = self._consumed_metrics = self.summary.metrics
+        self._evaluated_slots = self.summary.busy_slots
         sources = [metrics.operators.get(name) for name in self.graph.sources]
         self.backlog = sum(source.backlog for source in sources if source) if all(sources) else None
         self._arrivals.add_metrics(metrics, self.graph.sources)

@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import JobSettings
+from streamscale.checkpoint.layout import ShardSearch
 from streamscale.checkpoint.shard_state import CommittedJob, Savepoint
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster import api
@@ -76,6 +77,7 @@ class Upgrades:
     def __init__(self, table: JobTable, store: ObjectStore, get_node_capacity: Callable[[], NodeCapacity]) -> None:
         self._table = table
         self._store = store
+        self._shard_search = ShardSearch(store)
         self._get_node_capacity = get_node_capacity
         # By job. A change is checked against one version, and deletes programs that a concurrent one might need.
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -88,7 +90,7 @@ class Upgrades:
                 shard = choose_shard(name, request.graph, self._table.job_counts)
                 base = JobRecord(name, request.graph, ProgramRef(""), shard, submitted_at_s=time.time())
                 base = replace(base, submitted_files=request.submitted_files)
-                base = await asyncio.to_thread(recover_record, self._store, base)
+                base = await self._recover_record(base)
                 await self._require_parameters(base, request.program)
             if token and token.is_applied(base):
                 return None
@@ -192,7 +194,7 @@ class Upgrades:
         """Return the record that a submission would continue. It has no program if that would create a job."""
         await self._correct_record(name)
         new_record = JobRecord(name, _PLACEHOLDER_GRAPH, ProgramRef(""), shard="")
-        return await self._table.read_record(name) or await asyncio.to_thread(recover_record, self._store, new_record)
+        return await self._table.read_record(name) or await self._recover_record(new_record)
 
     def validate_bounds(self, previous: JobRecord, record: JobRecord) -> None:
         job = self._table.jobs.get(record.name)
@@ -289,6 +291,9 @@ class Upgrades:
                 f"job {recovered.name!r} continues from the checkpoint store, because the metadata store has no record "
                 f"of it; pass its parameters again: {', '.join(missing_names)}"
             )
+
+    async def _recover_record(self, new_record: JobRecord) -> JobRecord:
+        return await asyncio.to_thread(recover_record, self._store, new_record, self._shard_search)
 
     async def _load_job(self, record: JobRecord) -> LoggedJob:
         return await asyncio.to_thread(load_logged_job, self._store, record)

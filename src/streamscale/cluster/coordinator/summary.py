@@ -43,6 +43,7 @@ def build_summary(
         metrics=context.measurements.merge_metrics(context.attempt, assignment.generation, now_s),
         state_bytes=context.measurements.state_bytes,
         large_key_group_bytes=get_large_key_group_bytes(context) if awaits_placement else {},
+        busy_slots=sum(context.measurements.busy_slots.values()),
         worker_memory_bytes=context.measurements.memory.reserved_bytes,
         committed_epoch=committed.epoch,
         last_commit_time_s=context.measurements.last_commit_time_s,
