@@ -252,7 +252,7 @@ def main():
         options = LocalClusterOptions(
             metadata_url=etcd.direct_url,
             provider=PoolProviderConfig(),
-            node_size=NodeSize(fleet.capacity.slot_count, fleet.capacity.memory_bytes >> 20),
+            node_size=NodeSize(slot_count=fleet.capacity.slot_count, memory_mb=fleet.capacity.memory_bytes >> 20),
             min_nodes=node_count,
             max_nodes=node_count,
             controller_count=2,

@@ -2,7 +2,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.lightweight_agents import GRAPH, StubWorker
+from benchmarks.lightweight_agents import FLEETS, GRAPH, StubWorker
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import describe_change
 from streamscale.protocol import worker as protocol
@@ -11,7 +11,7 @@ from streamscale.protocol import worker as protocol
 @pytest.mark.parametrize("has_base", [True, False])
 def test_stub_worker_runs_the_epochs_of_a_delta_deploy(has_base):
     events = []
-    worker = StubWorker(events.append)
+    worker = StubWorker(FLEETS["medium"], events.append)
     worker.slot = Slot("node", 0)
     owners = dict.fromkeys(GRAPH.groups, bytes(2 * GRAPH.key_group_count))
     assignment = Assignment(1, dict.fromkeys(GRAPH.groups, (worker.slot,)), owners)

@@ -1,6 +1,7 @@
 """Stores the small checkpoint writes of all workers on the node in shared bundles. See journal/node-bundles.md."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from itertools import chain
 from typing import NamedTuple
@@ -12,6 +13,8 @@ from streamscale.protocol.worker import EpochDone, Stalled
 from streamscale.storage.base import ObjectStore, StoreError
 
 MAX_DELAY_S = 0.25
+# For the writes of long epochs. A tick of hundreds of them takes longer, and its last job commits no later for it.
+MAX_LONG_EPOCH_DELAY_S = 0.6
 # Checkpoints that start within this time of each other belong to the same tick, and share a bundle.
 _TICK_WIDTH_S = 0.2
 _MAX_BUNDLE_BYTES = 16 << 20
@@ -49,7 +52,7 @@ class Bundler:
         self._queued: list[_Upload] = []
         self._queued_epochs: dict[str, int] = {}  # by job: the oldest in _queued
         self._queued_bytes = 0
-        self._queued_tick_s = 0.0
+        self._queued_tick_s, self._flush_due_s = 0.0, math.inf
         self._latest_write: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
 
@@ -65,13 +68,13 @@ class Bundler:
         self._start_times_s = {key: value for key, value in self._start_times_s.items() if key[:2] != (job, slot_index)}
         self._flush_if_complete()
 
-    def add_event(self, job: str, slot_index: int, event: EpochDone) -> None:
+    def add_event(self, job: str, slot_index: int, event: EpochDone, is_long_epoch: bool = False) -> None:
         """Send event once its pending writes, if any, are stored."""
         start_s = self._start_times_s.pop((job, slot_index, event.epoch), self._loop.time())
         if event.pending_segments or event.pending_outputs:
             if not self._queued:
                 self._queued_tick_s = start_s
-                self._timer = self._loop.call_later(MAX_DELAY_S, self._flush_queue)
+            self._limit_delay(MAX_LONG_EPOCH_DELAY_S if is_long_epoch else MAX_DELAY_S)
             # A deep job has several checkpoints in flight, and the oldest one commits next.
             self._queued_tick_s = min(self._queued_tick_s, start_s)
             self._queued.append(_Upload(job, slot_index, event))
@@ -80,6 +83,12 @@ class Bundler:
         else:
             self._send_event(RelayedEvent(job, slot_index, event))
         self._flush_if_complete()
+
+    def _limit_delay(self, delay_s: float) -> None:
+        if (due_s := self._loop.time() + delay_s) < self._flush_due_s:
+            if self._timer:
+                self._timer.cancel()
+            self._timer, self._flush_due_s = self._loop.call_at(due_s, self._flush_queue), due_s
 
     def _flush_if_complete(self) -> None:
         if self._queued and (self._queued_bytes >= _MAX_BUNDLE_BYTES or self._is_tick_complete()):
@@ -109,7 +118,7 @@ class Bundler:
             self._timer = self._loop.call_later(MAX_DELAY_S, self._flush_queue)
             return
         self._latest_write = self._tasks.create_task(self._store_uploads(self._queued))
-        self._queued, self._queued_epochs, self._queued_bytes = [], {}, 0
+        self._queued, self._queued_epochs, self._queued_bytes, self._flush_due_s = [], {}, 0, math.inf
 
     async def _store_uploads(self, uploads: list[_Upload]) -> None:
         states, outputs = _list_parts(uploads, is_output=False), _list_parts(uploads, is_output=True)
