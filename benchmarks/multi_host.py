@@ -1,7 +1,8 @@
 """Run one host's part of a benchmark cluster with etcd, MinIO and TLS, until the process is terminated.
 
 Every host needs the same directory from `streamscale certificates --host CONTROL_HOST`. Arguments that this script
-does not know go to the controller, the agent, benchmarks.sampled_bench or benchmarks.wide_job.
+does not know go to the controller, the coordinator, the agent, benchmarks.sampled_bench or
+benchmarks.wide_job.
 """
 
 import argparse
@@ -35,7 +36,6 @@ from streamscale.scenario.bench.throttling import Throttle
 from streamscale.transport.credentials import load_credentials
 
 STREAMSCALE_COMMAND = [sys.executable, "-m", "streamscale"]
-COORDINATOR_COUNT = 2
 BUCKET = "checkpoints"
 POLL_INTERVAL_S = 1.0
 
@@ -140,12 +140,14 @@ def run_control_plane(arguments, credentials, role_arguments):
         ],
         "controller": [*STREAMSCALE_COMMAND, "controller", f"--port={arguments.base_port}", *role_arguments],
     }
-    coordinator_ids = [f"coordinator-{index}" for index in range(COORDINATOR_COUNT)]
+    coordinator_ids = [f"coordinator-{index}" for index in range(arguments.coordinator_count)]
     commands |= {name: [*STREAMSCALE_COMMAND, "coordinator", f"--id={name}"] for name in coordinator_ids}
     servers = {
         name: ServerProcess(command, arguments.directory / f"{name}.log", ETCD_ENVIRONMENT)
         for name, command in commands.items()
     }
+    while not coordinator_ids:  # The summaries of a fleet would take a core to record.
+        signal.pause()
     uvloop.run(
         print_summaries(
             credentials, [psutil.Process(servers[name].pid) for name in coordinator_ids], arguments.directory
@@ -184,6 +186,11 @@ async def print_summaries(credentials, coordinators, directory):
     await follow_summaries(metadata, credentials, print_summary)
 
 
+def run_coordinator(arguments, _credentials, role_arguments):
+    wait_for_controller(arguments)
+    os.execv(sys.executable, [*STREAMSCALE_COMMAND, "coordinator", *role_arguments])
+
+
 def run_agent(arguments, _credentials, role_arguments):
     (arguments.directory / "process-group").write_text(str(os.getpgrp()))
     wait_for_controller(arguments)
@@ -212,6 +219,7 @@ def run_client(module_arguments, arguments, credentials, role_arguments):
 ROLES = {
     "store": run_store,
     "control": run_control_plane,
+    "coordinator": run_coordinator,
     "agent": run_agent,
     "throttle": run_throttle,
     "bench": partial(run_client, ["benchmarks.sampled_bench"]),
@@ -235,6 +243,9 @@ def main():
         help="one or more times; of several, the first holds only the manifest log",
     )
     parser.add_argument("--store-port", type=int, help="of the store role; --base-port + 3 by default")
+    parser.add_argument(
+        "--coordinator-count", type=int, default=2, help="of the control role; with 0 it prints no summaries"
+    )
     parser.add_argument("--agent-id", dest="agent_ids", action="append", default=[], help="a benchmark waits for it")
     parser.add_argument("--base-port", type=int, default=DEFAULT_API_PORT, help="the first of four consecutive ports")
     parser.add_argument("--credentials", type=Path, required=True)

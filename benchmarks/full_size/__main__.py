@@ -1,4 +1,4 @@
-"""Run the largest job on many machines, and show where its time goes. docs/bench.md has the steps."""
+"""Run the largest job or a fleet on many machines, and show where the time goes. docs/bench.md has the steps."""
 
 import argparse
 import os
@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 from benchmarks.full_size.analysis import print_analysis
+from benchmarks.full_size.fleet_analysis import print_fleet_analysis
 from benchmarks.full_size.host import pack_results, run_host
 from benchmarks.full_size.plan import SIZES, prepare_run
 from benchmarks.full_size.trace_archive import pack_trace
@@ -38,6 +39,7 @@ def build_parser():
     add("run_directory", type=Path, help="a new directory, which every host then needs")
     add("--control-host", required=True)
     add("--store-hosts", nargs="+", required=True, help="the first holds only the manifest log")
+    add("--coordinator-hosts", nargs="+", default=[], help="each runs four; otherwise the control host runs two")
     add("--agent-hosts", nargs="+", required=True)
     add(
         "--store-weights",
@@ -50,7 +52,7 @@ def build_parser():
     add("--duration-s", type=float, default=300)
     add("--day", action="store_true", help="play a day with default settings, instead of the peak at 0.75")
     add("--traffic", type=float, nargs=3, action="append", default=[], metavar=("AT_S", "DURATION_S", "FACTOR"))
-    add("--fraction", type=float, help="multiplies the rate and the keys")
+    add("--fraction", type=float, help="multiplies the rate and the keys, or the number of jobs")
     add("--state-fraction", type=float, default=1, help="multiplies the bytes per key")
     add("--cost-mode", choices=("cpu", "wait"))
     add("--per-record", action="store_true", help="per-record functions, which hold the GIL")
@@ -85,6 +87,9 @@ def build_parser():
     add("directory", type=Path, help="has the packed traces of all hosts, at any depth")
     add("--period", dest="periods", type=float, nargs=2, action="append", metavar=("FROM_S", "TO_S"))
     add("--target-s", type=float, default=5, help="the freshness target")
+
+    add = add_command(subparsers, "analyze-fleet", print_fleet_analysis, "print a fleet's nodes and cores over time")
+    add("directory", type=Path, help="has the packed results of all hosts, at any depth")
     return parser
 
 

@@ -3,6 +3,7 @@
 import gzip
 import sys
 import time
+from pathlib import Path
 
 from benchmarks.full_size.host_sampling import HostSampler
 from benchmarks.full_size.plan import CREDENTIALS_NAME, SCENARIO_NAME, read_plan
@@ -12,7 +13,8 @@ from streamscale.cluster.server_process import ServerProcess
 from streamscale.scenario.reader import read_scenario
 
 SAMPLE_INTERVAL_S = 4.0
-MAX_LOG_BYTES = {"control": 20_000_000, "agent": 100_000, "store": 20_000}
+MAX_LOG_BYTES = {"control": 20_000_000, "coordinator": 3_000_000, "agent": 100_000, "store": 20_000}
+COORDINATORS_PER_HOST = 4
 TRACE_NAME, ROLE_NAME = "trace", "role"
 
 
@@ -34,6 +36,11 @@ def list_commands(options):
                 f"store-{port}": ["store", f"--store-port={port}", f"--directory={each.resolve() / 'store'}"]
                 for (port, _), each in zip(servers, directories, strict=False)
             }
+        case "coordinator":
+            commands = {
+                f"coordinator-{index}": ["coordinator", f"--directory={directory}", f"--id={options.host}-{index}"]
+                for index in range(COORDINATORS_PER_HOST)
+            }
         case "agent":
             commands = {"agent": ["agent", f"--directory={directory / 'agent'}", f"--id={options.host}", *size]}
         case _:
@@ -42,7 +49,11 @@ def list_commands(options):
                 f"--max-nodes={table.cluster.max_nodes}",
                 f"--pool-startup-delay-s={table.cluster.node_startup_s / table.time_scale}",
             ]
-            bench = [f"--samples={directory / 'summaries.log'}", *(f"--agent-id={host}" for host in plan.agent_hosts)]
+            bench = [f"--agent-id={host}" for host in plan.agent_hosts]
+            if plan.coordinator_hosts:
+                controller.append("--coordinator-count=0")
+            else:
+                bench.append(f"--samples={directory / 'summaries.log'}")
             commands = {
                 "summaries": ["control", f"--directory={directory}", *size, *controller],
                 "bench": ["bench", f"--directory={directory / 'bench'}", *bench, str(run_directory / SCENARIO_NAME)],
@@ -65,8 +76,10 @@ def list_commands(options):
 def run_host(options):
     """Run until the process is terminated, which also ends the roles."""
     commands, directory = list_commands(options), options.directory.resolve()
-    role = read_plan(options.run_directory).get_role(options.host)
+    role = (plan := read_plan(options.run_directory)).get_role(options.host)
     environment = build_tracing_environment(directory / TRACE_NAME)
+    if not plan.is_traced:
+        environment = {"PYTHONPATH": str(Path(__file__).resolve().parents[2])}
     (directory / ROLE_NAME).write_text(role)
     processes = {
         name: ServerProcess(

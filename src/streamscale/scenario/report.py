@@ -140,6 +140,7 @@ def _build_freshness_figures(scenario: Scenario, run: RunMeasurements) -> dict[s
         **dict(zip(("p50_s", "p99_s", "p999_s", "max_s"), quantiles_s, strict=True)),
         "target_s": table.freshness_target_s,
         "within_target": float(within_target.mean()),
+        "late_job_count": int((within_target < 1).sum()),
         "worst_job_within_target": float(within_target.min()),
         "over_target_s": float(1 - within_target.min()) * (table.duration_s - table.warmup_s),
     }

@@ -69,7 +69,7 @@ class TrackedJob:
         self._arrivals = ArrivalRateMeter()
         self._state_bytes: dict[str, int] = {}  # by operator
         self.is_parallel = False
-        self._evaluated_slots = math.inf  # JobSummary.busy_slots as of consume_metrics
+        self._evaluated_slots = 0.0  # JobSummary.busy_slots as of consume_metrics
         self._summary: JobSummary | None = None
         self._header: SummaryHeader | None = None
         # A newer summary that differs from _summary only in its measurements.

@@ -21,6 +21,7 @@ class ProgressSample:
     freshness_s: float
     node_count: int
     parallelism: dict[str, int]  # of the first job, by a label for each forward group
+    late_job_count: int = 0
 
 
 class ProgressDisplay:
@@ -51,10 +52,11 @@ class ProgressDisplay:
         elif sample.time_s // LINE_INTERVAL_S * LINE_INTERVAL_S > self._printed_s:
             self._printed_s = sample.time_s
             parallelism = ", ".join(f"{label} {count}" for label, count in sample.parallelism.items())
+            late_jobs = f" ({sample.late_job_count} jobs are late)" if sample.late_job_count > 1 else ""
             self.show_phase(
                 f"{sample.time_s:4.0f} of {self._duration_s:.0f} s: {sample.source_rate:,.0f} events/s, "
-                f"backlog {sample.backlog:,}, freshness {sample.freshness_s:.1f} s, nodes {sample.node_count}; "
-                f"parallelism: {parallelism}"
+                f"backlog {sample.backlog:,}, freshness {sample.freshness_s:.1f} s{late_jobs}, "
+                f"nodes {sample.node_count}; parallelism: {parallelism}"
             )
 
     def _build_table(self, sample: ProgressSample) -> Table:

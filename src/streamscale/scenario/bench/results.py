@@ -1,9 +1,11 @@
 """Converts what a run observed into the measurements that its report is built from."""
 
 import dataclasses
+import math
 
 import numpy as np
 
+from streamscale.cluster.coordinator.epochs.long_epochs import MAX_PERIOD_S, MIN_FLEET_JOB_COUNT
 from streamscale.scenario.bench.request_log import count_requests
 from streamscale.scenario.bench.run import BenchRun
 from streamscale.scenario.bench.trace import JobTrace
@@ -13,6 +15,8 @@ from streamscale.scenario.measurements import FaultMeasurement, NodeInterval, Re
 
 # Not a divisor of a second, so that samples see every phase of a checkpoint interval.
 SAMPLE_INTERVAL_S = 0.047
+# Of all jobs together. Beyond it the interval is a multiple of the above.
+MAX_SAMPLE_COUNT = 40_000_000
 # A fault's output gap is the longest one from its start until this long after its end, or its start if it is permanent.
 FAULT_OBSERVATION_S = 5.0
 
@@ -24,8 +28,9 @@ def build_measurements(run: BenchRun) -> RunMeasurements:
     violations = check_committed_output(run.scenario, run.store, run.shards, observed)
     violations.lost += run.unreadable_record_count
     violations.shared_key_groups = sum(trace.shared_key_group_count for trace in traces)
-    times_s = np.linspace(0, duration_s, int(duration_s / SAMPLE_INTERVAL_S) + 2)
-    totals = np.sum([log.get_total_counts(times_s) for trace in traces for log in trace.logs.values()], axis=0)
+    interval_s = SAMPLE_INTERVAL_S * math.ceil(len(traces) * duration_s / SAMPLE_INTERVAL_S / MAX_SAMPLE_COUNT)
+    times_s = np.linspace(0, duration_s, int(duration_s / interval_s) + 2)
+    appended_counts = sum(log.get_total_counts(times_s) for trace in traces for log in trace.logs.values())
     gaps = {name: trace.get_commit_gaps(run.drained_s) for name, trace in run.traces.items()}
     history = {
         name: [_expand_groups(trace, parallelism) for parallelism in trace.parallelisms]
@@ -38,7 +43,7 @@ def build_measurements(run: BenchRun) -> RunMeasurements:
         rescale_mode=run.rescale_mode,
         times_s=times_s,
         freshness_s=np.array([trace.sample_freshness(times_s) for trace in traces]).T,
-        source_rates=np.gradient(totals, times_s),
+        source_rates=np.gradient(appended_counts, times_s),
         backlogs=np.interp(times_s, [each.time_s for each in run.samples], [each.backlog for each in run.samples]),
         nodes=[
             NodeInterval(node.requested_at_s - start_time_s, node.released_at_s and node.released_at_s - start_time_s)
@@ -87,6 +92,8 @@ def _add_output_gap(fault: FaultMeasurement, job_gaps: list[tuple[Floats, Floats
 
 def _list_rescales(run: BenchRun, trace: JobTrace, gaps: tuple[Floats, Floats]) -> list[RescaleMeasurement]:
     start_time_s, interval_s = run.timer.start_time_s, run.scenario.table.checkpoint_interval_s
+    if len(run.traces) >= MIN_FLEET_JOB_COUNT and len(gaps[0]):  # A small job then has a longer interval.
+        interval_s = max(interval_s, min(MAX_PERIOD_S, float(np.median(gaps[1] - gaps[0]))))
     rescales = []
     for record in trace.rescales.values():
         if not record.old_parallelism or record.outcome == "refused":

@@ -1,17 +1,21 @@
 """Runs a scenario's jobs on a cluster, from their submission to the end of the final drain."""
 
 import asyncio
+import gc
 import math
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, contextmanager, suppress
 from pathlib import Path
 
 from streamscale.autoscaler.settings import PolicyName
 from streamscale.checkpoint.manifest import RescaleMode
 from streamscale.cluster.api import ClusterStatus, NodeLedgerEntry
 from streamscale.cluster.metadata.factory import open_metadata_store
+from streamscale.cluster.roles import PYTHON_GC_THRESHOLD
+from streamscale.cluster.time_slices import iterate_in_time_slices
 from streamscale.errors import ClusterUnavailableError
 from streamscale.scenario.bench.cluster import BenchCluster
 from streamscale.scenario.bench.commits import CommitFollower
@@ -36,9 +40,23 @@ RESOURCE_INTERVAL_S = 1.0
 MIN_IDLE_RATIO = 10
 # The time for the start time to reach the workers, in addition to that of the requests which set it.
 START_DELAY_S = 0.5
+MAX_START_MARGIN_S = 10.0
 # The drain ends after this long without a commit. The checker counts the remaining events as lost.
 DRAIN_STALL_TIMEOUT_S = 90.0
 THREAD_COUNT = 16
+# Progress is sampled for this many jobs a second, so that the threads which follow the logs get the GIL.
+SAMPLED_JOBS_PER_S = 1000
+
+
+@contextmanager
+def _avoid_long_collections() -> Iterator[None]:
+    """A full collection of a fleet's traces takes a second, which would count towards the freshness of every job."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(PYTHON_GC_THRESHOLD, thresholds[1], PYTHON_GC_THRESHOLD)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
 
 
 class BenchRun:
@@ -88,11 +106,13 @@ class BenchRun:
                 self._display.show_phase("Starting nodes and loading the initial state")
                 submitted_s = time.monotonic()
                 await self._submitter.submit_jobs()
-                start_delay_s = START_DELAY_S + 3 * (time.monotonic() - submitted_s)
+                submission_s = time.monotonic() - submitted_s  # Setting the start time takes about half as long.
+                start_delay_s = START_DELAY_S + min(3 * submission_s, submission_s + MAX_START_MARGIN_S)
                 self.shards = await self._submitter.wait_until_running(observer)
                 follower = CommitFollower(self.store, self.shards.values(), self.traces, self.timer.get_time_s)
                 stack.callback(follower.stop)
                 tasks.create_task(asyncio.to_thread(follower.follow_commits))
+                stack.enter_context(_avoid_long_collections())
                 await self._run_traffic(observer, start_delay_s)
                 await self._drain_sources()
                 self.drained_s = self.timer.get_time_s()
@@ -153,22 +173,27 @@ class BenchRun:
 
     async def _sample_progress(self, observer: ClusterObserver) -> None:
         time_s, first_job, traces = -math.inf, self.scenario.jobs[0], self.traces.values()
-        while time_s < self.scenario.table.duration_s:
-            time_s = min(self.timer.get_time_s(), self.scenario.table.duration_s)
+        while time_s < (duration_s := self.scenario.table.duration_s):
+            time_s = min(self.timer.get_time_s(), duration_s)
+            source_rate, freshness_values_s = 0, []
+            async for trace in iterate_in_time_slices(traces, 1 / SAMPLED_JOBS_PER_S):
+                source_rate += trace.count_appended(max(time_s, 1)) - trace.count_appended(time_s - 1)
+                freshness_values_s.append(trace.get_current_freshness_s(min(self.timer.get_time_s(), duration_s)))
             sample = ProgressSample(
                 time_s,
-                sum(trace.count_appended(max(time_s, 1)) - trace.count_appended(time_s - 1) for trace in traces),
+                source_rate,
                 observer.get_backlog(),
-                max(trace.get_current_freshness_s(time_s) for trace in traces),
+                max(freshness_values_s),
                 observer.count_used_nodes(),
                 {
                     "+".join(first_job.graph.groups[name].operators): len(slots)
                     for name, slots in observer.summaries[first_job.name].placement.items()
                 },
+                sum(each > self.scenario.table.freshness_target_s for each in freshness_values_s),
             )
             self.samples.append(sample)
             self._display.show_sample(sample)
-            await self._sleep_after_sample(time_s, PROGRESS_INTERVAL_S)
+            await self.timer.sleep_until(min(time_s + PROGRESS_INTERVAL_S, duration_s))
 
     async def _sleep_after_sample(self, started_s: float, interval_s: float) -> None:
         interval_s = max(interval_s, (self.timer.get_time_s() - started_s) * MIN_IDLE_RATIO)

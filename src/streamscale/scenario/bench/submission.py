@@ -8,6 +8,7 @@ import msgspec
 
 from streamscale.autoscaler.settings import PolicyName
 from streamscale.checkpoint.manifest import RescaleMode
+from streamscale.cluster.records import DEFAULT_CHECKPOINT_INTERVAL_S
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.errors import ClusterUnavailableError
 from streamscale.scenario.bench.cluster import BenchCluster
@@ -79,11 +80,12 @@ class JobSubmitter:
 
     def _build_request(self, job: ScenarioJob) -> SubmitRequest:
         settings = build_job_settings(self._scenario, job, self._policy)
+        interval_s = self._scenario.table.checkpoint_interval_s
         return SubmitRequest(
             graph=job.graph,
             program=build_program(job, self._parameters),
             settings=msgspec.structs.replace(settings, paused=True, schedules=()),
-            checkpoint_interval_s=self._scenario.table.checkpoint_interval_s,
+            checkpoint_interval_s=None if interval_s == DEFAULT_CHECKPOINT_INTERVAL_S else interval_s,
             rescale_mode=self._rescale_mode,
             initial_demand=self._demands[job.name],
         )
