@@ -30,8 +30,9 @@ class HostSampler:
     def take_sample(self):
         for process in psutil.process_iter():
             with suppress(psutil.Error):
-                role = get_process_role(process.name(), process.cmdline())
-                self._processes[process.pid] = role, sum(process.cpu_times()[:2])
+                if command := process.cmdline():  # That of an exiting process is empty.
+                    role = get_process_role(process.name(), command)
+                    self._processes[process.pid] = role, sum(process.cpu_times()[:2])
         role_cpu_s = Counter()
         for role, cpu_s in self._processes.values():
             role_cpu_s[role] += cpu_s

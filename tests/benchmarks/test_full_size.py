@@ -38,24 +38,48 @@ def is_alive(process):
         return False
 
 
-def test_run_on_several_hosts_is_checked_and_analyzed(tmp_path, capsys):
-    extend_path()
+def choose_hosts(count):
     network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
-    control, *others = hosts = [f"{network}.{index}" for index in range(1, 6)]
-    run_command(
-        *("prepare", "full", tmp_path / "run", "--fraction=0.0002", "--duration-s=14", "--node-slots=1"),
-        *("--node-memory-mb=4000", "--node-disk-mb=4000", f"--base-port={allocate_port() - 2}"),
-        *("--control-host", control, "--store-hosts", *others[:2], "--agent-hosts", *others[2:]),
-    )
+    return [f"{network}.{index + 1}" for index in range(count)]
+
+
+def run_hosts(tmp_path, hosts):
+    """Run until the benchmark on the first host has ended, and pack the results."""
+    extend_path()
     with ExitStack() as stack:
         for host in hosts:
             command = [sys.executable, "-m", "benchmarks.full_size", "start", tmp_path / "run", f"--host={host}"]
             command += [f"--directory={tmp_path / host}", f"--store-directory={tmp_path / host / 'second'}"]
             log_file = stack.enter_context((tmp_path / f"{host}.log").open("w"))
             stack.callback(stop_host, subprocess.Popen(command, cwd=ROOT_DIRECTORY, stdout=log_file))
-        wait_until(lambda: "has exited" in (tmp_path / f"{control}.log").read_text(), timeout_s=240)
+        wait_until(lambda: "has exited" in (tmp_path / f"{hosts[0]}.log").read_text(), timeout_s=240)
         for host in hosts:
             run_command("pack", tmp_path / host, tmp_path / "results" / host)
+
+
+def test_fleet_on_several_hosts_is_checked_and_analyzed(tmp_path, capsys):
+    control, store, coordinator, agent = hosts = choose_hosts(4)
+    run_command(
+        *("prepare", "fleet", tmp_path / "run", "--fraction=0.003", "--duration-s=10"),
+        *(f"--base-port={allocate_port() - 2}", "--control-host", control, "--store-hosts", store),
+        *("--coordinator-hosts", coordinator, "--agent-hosts", agent),
+    )
+    run_hosts(tmp_path, hosts)
+    report = json.loads((tmp_path / "results" / control / "report.json").read_text())
+    assert report["job_count"] == 12 and report["events_appended"] > 1000
+    assert not any(report["violations"].values())
+    run_command("analyze-fleet", tmp_path / "results")
+    assert "Mean nodes: 1.0" in capsys.readouterr().out
+
+
+def test_run_on_several_hosts_is_checked_and_analyzed(tmp_path, capsys):
+    control, *others = hosts = choose_hosts(5)
+    run_command(
+        *("prepare", "full", tmp_path / "run", "--fraction=0.0002", "--duration-s=14", "--node-slots=1"),
+        *("--node-memory-mb=4000", "--node-disk-mb=4000", f"--base-port={allocate_port() - 2}"),
+        *("--control-host", control, "--store-hosts", *others[:2], "--agent-hosts", *others[2:]),
+    )
+    run_hosts(tmp_path, hosts)
     assert "within_target_outside_faults" in (tmp_path / control / "bench.log").read_text()
     report = json.loads((tmp_path / "results" / control / "report.json").read_text())
     assert report["events_appended"] > 4000
