@@ -15,9 +15,10 @@ import numpy as np
 
 from benchmarks.state.measure_store import ALL_KEY_GROUPS, CountingJob
 from streamscale import Batch
+from streamscale.engine.operators.key_states import StateType
 from streamscale.engine.operators.keyed import RecordKeyedOperator
 from streamscale.engine.operators.step import OperatorStep
-from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
+from streamscale.engine.operators.value_codec import VALUE_SCHEMA
 from streamscale.protocol.worker import EpochWatermark
 from streamscale.records.ordering import order_fired_records
 
@@ -69,7 +70,7 @@ def measure_case(directory, on_error, change, document_bytes, key_count, repeat_
 
     job, generator = CountingJob(directory, 0, 0.0), random.Random(0)
     job.store.close()
-    job.schema, operator = VALUE_SCHEMA, RecordKeyedOperator(update_profile, ValueCodec(Profile), on_error)
+    job.schema, operator = VALUE_SCHEMA, RecordKeyedOperator(update_profile, StateType(Profile), on_error)
     job.store = operator.store = job.create_store()
     job.store.restore(0, ALL_KEY_GROUPS, [], True)
     keys = np.tile(np.arange(key_count), repeat_count)

@@ -137,6 +137,16 @@ def test_hot_key_is_named_while_a_scale_down_is_pending():
     assert (row.recommended_parallelism, row.detail) == (10, "key viewer-7 alone fills a subtask")
 
 
+@pytest.mark.parametrize(
+    ("gauges", "remedy"), [({"window_s": 10.0}, "combine=True"), ({"large_value_busy_s": 1e6}, "MapState or ListState")]
+)
+def test_explanation_suggests_a_change_of_code(gauges, remedy):
+    job = create_job(hot_key_shares={"sessions": 1.0})
+    job.gauges = {"sessions": gauges}
+    detail = job.run_for(5).get_explanations()["sessions"].detail
+    assert detail.startswith("key viewer-7 alone fills a subtask; ") and remedy in detail
+
+
 def test_waits_for_a_core_that_have_ended_do_not_count_as_load():
     job = create_job(core_shares={"sessions": 0.55}).run_for(8)
     job.core_shares = {"sessions": 0.85}

@@ -1,10 +1,9 @@
 """The job API: a Job has sources, and each method of a Stream adds an operator."""
 
-import math
 import operator as standard_operator
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
-from numbers import Integral
+from numbers import Integral, Real
 from typing import Any, NamedTuple, TypedDict, Unpack, get_args
 
 from numpy.typing import DTypeLike
@@ -19,13 +18,13 @@ from streamscale.engine.operators.asynchronous import (
 )
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.batch_state import BatchState, build_schema
-from streamscale.engine.operators.key_calls import RecordFunction, State, TimerFunction
+from streamscale.engine.operators.combining import CombineOperator, MergingWindowOperator
+from streamscale.engine.operators.key_states import RecordFunction, State, StateType, TimerFunction
 from streamscale.engine.operators.keyed import BatchKeyedOperator, RecordKeyedOperator, TimerOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.stateless import BatchMapOperator, RecordMapOperator, ResultKind
 from streamscale.engine.operators.step import ErrorPolicy
 from streamscale.engine.operators.time_sort import TimeSortOperator, WaitingRecords, hold_record, release_records
-from streamscale.engine.operators.value_codec import ValueCodec
 from streamscale.engine.operators.window import (
     AddBatchFunction,
     BatchWindowOperator,
@@ -34,11 +33,19 @@ from streamscale.engine.operators.window import (
     Window,
     WindowOperator,
 )
-from streamscale.engine.state.omitted_defaults import encode_defaults
-from streamscale.engine.state.schema import encode_schema
 from streamscale.errors import InvalidInputError
-from streamscale.graph.spec import Edge, JobGraph, OperatorKind, OperatorSpec, Partitioning, validate_name
+from streamscale.graph.spec import (
+    COMBINE_SUFFIX,
+    Edge,
+    JobGraph,
+    OperatorKind,
+    OperatorSpec,
+    Partitioning,
+    validate_name,
+)
 from streamscale.records.batch import Array, Batch, Key
+
+_MAX_DURATION_S = 1e14
 
 KeyFunction = Callable[[Batch], Iterable[Key] | Array]
 
@@ -165,18 +172,25 @@ class Stream:
         function: RecordFunction[State],
         *,
         state: type[State],
+        ttl_s: float | None = None,
         on_timer: TimerFunction[State] | None = None,
+        on_processing_timer: TimerFunction[State] | None = None,
         on_error: ErrorPolicy = "fail",
         **options: Unpack[OperatorOptions],
     ) -> "Stream":
-        """Call function(record, context) for each key's records in source order; emit what it yields."""
+        """Call function(record, context) for each key's records in source order; emit what it yields.
+
+        With ttl_s, the watermark removes a key's state that long after its latest record, or an element of a MapState
+        or ListState that long after its latest change.
+        """
         _validate_error_policy(name, on_error)
-        _refuse_async_functions(name, function, on_timer)
-        codec = ValueCodec(state, name)
+        _refuse_async_functions(name, function, on_timer, on_processing_timer)
+        ttl_ms = None if ttl_s is None else _convert_duration(f"ttl_s of {name!r}", ttl_s)
+        state_type = StateType(state, name, ttl_ms, on_timer is not None, on_processing_timer is not None)
         implementation = (
-            TimerOperator(function, on_timer, codec, on_error)
-            if on_timer
-            else RecordKeyedOperator(function, codec, on_error)
+            TimerOperator(function, state_type, on_error, on_timer, on_processing_timer)
+            if state_type.is_timed
+            else RecordKeyedOperator(function, state_type, on_error)
         )
         return self._add_operator(
             name,
@@ -185,8 +199,9 @@ class Stream:
             options,
             function,
             on_timer,
-            state_schema=encode_schema(state),
-            state_defaults=encode_defaults(state),
+            on_processing_timer,
+            state_schema=state_type.schema,
+            state_defaults=state_type.defaults,
         )
 
     def sort_by_time(
@@ -194,8 +209,8 @@ class Stream:
     ) -> "Stream":
         """Emit each key's records in event-time order, when the watermark reaches them."""
         _validate_error_policy(name, on_error)
-        operator = TimeSortOperator(hold_record, release_records, ValueCodec(WaitingRecords, name), on_error)
-        schema = encode_schema(WaitingRecords)
+        state_type = StateType(WaitingRecords, name, has_timers=True)
+        operator, schema = TimeSortOperator(hold_record, state_type, on_error, release_records), state_type.schema
         return self._add_operator(name, "keyed", operator, options, hold_record, release_records, state_schema=schema)
 
     def process_batches(
@@ -224,23 +239,41 @@ class Stream:
         state: type[State],
         add: Callable[[State, Any], State],
         result: Callable[[Window, State], Any],
+        merge: Callable[[State, State], State] | None = None,
+        combine: bool = False,
         on_error: ErrorPolicy = "fail",
         **options: Unpack[OperatorOptions],
     ) -> "Stream":
-        """Fold each key's records per tumbling window, starting from state(); emit result when it closes."""
-        size_ms = _convert_window_size(name, size_s)
+        """Fold each key's records per tumbling window, starting from state(); emit result when it closes.
+
+        With combine, a stage named NAME-combine calls add before the records are partitioned by key, and the window
+        calls merge(first, second), which must be associative and commutative, on the resulting states.
+        """
+        size_ms = _convert_duration(f"size_s of window {name!r}", size_s)
         _validate_error_policy(name, on_error)
-        _refuse_async_functions(name, add, result)
-        implementation = RecordWindowOperator(size_ms, state, add, result, ValueCodec(state, name), on_error)
-        return self._add_operator(
+        _refuse_async_functions(name, add, result, merge)
+        if (combine or merge is not None) and not callable(merge):
+            raise InvalidInputError(f"merge of window {name!r} is {merge!r}; expected a function that joins two states")
+        stream, state_type = self, StateType(state, name)
+        implementation = RecordWindowOperator(size_ms, state, add, result, state_type, on_error)
+        if combine and merge:
+            implementation = MergingWindowOperator(size_ms, state, add, merge, result, state_type, on_error)
+            inputs = (
+                each if each.partitioning == "forward" else replace(each, partitioning="rebalance")
+                for each in self.inputs
+            )
+            combiner = CombineOperator(name, implementation)
+            stream = Stream(self.job, tuple(inputs))._add_operator(f"{name}{COMBINE_SUFFIX}", "map", combiner, options)
+        return stream._add_operator(
             name,
             "window",
             implementation,
             options,
             result,
             add,
-            state_schema=encode_schema(state),
-            state_defaults=encode_defaults(state),
+            merge if combine else None,
+            state_schema=state_type.schema,
+            state_defaults=state_type.defaults,
         )
 
     def window_batches(
@@ -254,7 +287,7 @@ class Stream:
         **options: Unpack[OperatorOptions],
     ) -> "Stream":
         """The batch form of window. Each entry of the state is one (key, window)."""
-        size_ms = _convert_window_size(name, size_s)
+        size_ms = _convert_duration(f"size_s of window {name!r}", size_s)
         _refuse_async_functions(name, add, result)
         implementation = BatchWindowOperator(size_ms, build_schema(state), add, result)
         return self._add_operator(name, "window", implementation, options, result, add)
@@ -327,6 +360,8 @@ class Stream:
         _validate_integers(name, bounds)
         default_partitioning: Partitioning = "forward"
         signature = [f"window of {implementation.size_ms} ms"] if isinstance(implementation, WindowOperator) else []
+        if isinstance(implementation, RecordKeyedOperator) and implementation.state_type.ttl_ms:
+            signature.append("with ttl_s")
         if isinstance(implementation, StatefulOperator):
             default_partitioning = "hash"
             signature += [f"{column}: {dtype}" for column, dtype in implementation.schema.items()]
@@ -362,7 +397,14 @@ def _refuse_async_functions(name: str, *functions: object) -> None:
         raise InvalidInputError(f"a function of {name!r} is `async def`; only map, filter and flat_map accept one")
 
 
-def _convert_window_size(name: str, size_s: float) -> int:
-    if not 0.001 <= size_s < math.inf:
-        raise InvalidInputError(f"size_s of window {name!r} is {size_s}; expected a finite value of at least 0.001")
-    return round(size_s * 1000)
+def _convert_duration(description: str, duration_s: object) -> int:
+    """Return milliseconds."""
+    if (
+        isinstance(duration_s, bool)
+        or not isinstance(duration_s, Real)
+        or not 0.001 <= float(duration_s) < _MAX_DURATION_S
+    ):
+        raise InvalidInputError(
+            f"{description} is {duration_s!r}; expected a finite value of at least 0.001, and below {_MAX_DURATION_S:g}"
+        )
+    return round(float(duration_s) * 1000)

@@ -12,8 +12,10 @@ from streamscale.api.connectors import (
 )
 from streamscale.api.context import JobContext, get_context
 from streamscale.api.job import Job, Stream
+from streamscale.engine.collections.lists import ListState
+from streamscale.engine.collections.maps import MapState
 from streamscale.engine.operators.batch_state import BatchState
-from streamscale.engine.operators.key_calls import KeyContext
+from streamscale.engine.operators.key_states import KeyContext
 from streamscale.engine.operators.window import Window
 from streamscale.records.batch import Batch
 
@@ -24,6 +26,8 @@ __all__ = [
     "Job",
     "JobContext",
     "KeyContext",
+    "ListState",
+    "MapState",
     "OffsetRange",
     "OutputPart",
     "RejectedRecordsError",

@@ -196,7 +196,7 @@ class JobAutoscaler:
 
     def explain_decision(self, decision: Decision) -> list[OperatorExplanation]:
         """Return one row per operator for the last result of make_decision."""
-        return explain_operators(self._config.graph, self._estimate, decision, self._parallelism)
+        return explain_operators(self._config.graph, self._estimate, self._observation, decision, self._parallelism)
 
     def record_rescale(self, duration_s: float, pause_s: float) -> None:
         """Report the measured cost of a completed rescale."""

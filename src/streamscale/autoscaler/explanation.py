@@ -3,9 +3,12 @@
 from streamscale.autoscaler.decision import Constraint, Decision, OperatorExplanation, Parallelism
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.loads import compute_flows
+from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.autoscaler.samples import Observation
 from streamscale.autoscaler.size import GroupSize
-from streamscale.graph.spec import ForwardGroup, JobGraph
+from streamscale.graph.spec import COMBINE_SUFFIX, ForwardGroup, JobGraph
+
+_MIN_LARGE_VALUE_FRACTION = 0.5
 
 
 def describe_constraint(
@@ -32,8 +35,18 @@ def describe_constraint(
     return ""
 
 
+def _describe_remedy(graph: JobGraph, name: str, constraint: Constraint, sample: OperatorMetrics) -> str:
+    """Return the change to the job's code that would relieve the operator, or ""."""
+    if sample.large_value_busy_s > _MIN_LARGE_VALUE_FRACTION * sample.busy_s:
+        fraction = sample.large_value_busy_s / max(sample.busy_s, sample.large_value_busy_s)
+        return f"decoding and encoding large state takes {fraction:.0%} of its time, which MapState or ListState avoids"
+    if constraint == "hot_key" and sample.window_s and name + COMBINE_SUFFIX not in graph.operators_by_name:
+        return "window(..., merge=, combine=True) spreads one key over many subtasks"
+    return ""
+
+
 def explain_operators(
-    graph: JobGraph, estimate: Estimate, decision: Decision, current: Parallelism
+    graph: JobGraph, estimate: Estimate, observation: Observation, decision: Decision, current: Parallelism
 ) -> list[OperatorExplanation]:
     flows = compute_flows(graph, estimate, {name: source.trend.rate for name, source in estimate.sources.items()})
     rows = []
@@ -44,6 +57,7 @@ def explain_operators(
         costliest = max(group.operators, key=lambda operator: flows[operator].load)
         if constraint == "demand" and name != costliest:
             constraint, detail = "forward_group", f"shares subtasks with {costliest}"
+        detail = "; ".join(filter(None, [detail, _describe_remedy(graph, name, constraint, observation.latest[name])]))
         is_measured, busy_slots = cost.parallelism > 0, cost.busy_fraction * cost.parallelism
         rows.append(
             OperatorExplanation(

@@ -24,6 +24,7 @@ class OperatorMetrics(msgspec.Struct, omit_defaults=True):
     dead_letter_count: int = 0
     fired_count: int = 0  # windows closed and timers run; not part of records_in
     firing_busy_s: float = 0.0  # the part of busy_s that was spent on them
+    large_value_busy_s: float = 0.0  # the part of busy_s that read, decoded, encoded and wrote large state values
     epoch_count: int = 0
     cpu_s: float = 0.0  # thread CPU time within busy_s
     core_wait_s: float = 0.0  # time spent waiting for a core; not part of busy_s
@@ -79,6 +80,7 @@ def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_
     total.dead_letter_count += part.dead_letter_count
     total.fired_count += part.fired_count
     total.firing_busy_s += part.firing_busy_s
+    total.large_value_busy_s += part.large_value_busy_s
     total.epoch_count += part.epoch_count
     total.cpu_s += part.cpu_s
     total.core_wait_s += part.core_wait_s

@@ -95,6 +95,7 @@ def _add_report(total: EpochDone, report: EpochDone) -> None:
     total.output_load = max(total.output_load, report.output_load)
     total.segments += report.segments
     total.outputs += report.outputs
+    total.processing_due_ms += report.processing_due_ms
     total.handover_bytes += report.handover_bytes
     total.download_wait_s = max(total.download_wait_s, report.download_wait_s)
     total.handover_wait_s = max(total.handover_wait_s, report.handover_wait_s)

@@ -15,6 +15,7 @@ MAX_KEY_GROUP_COUNT = 32768
 MAX_SOURCE_COUNT = 31
 MAX_OPERATOR_COUNT = 2000  # of a submission
 _MAX_STORED_OPERATOR_COUNT = 50_000  # more than any job record can hold
+COMBINE_SUFFIX = "-combine"  # after the name of a window, for the stage that combines its records
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,99}")
 
 

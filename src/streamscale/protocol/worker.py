@@ -280,6 +280,7 @@ class EpochDone(Message):
     window_inputs: dict[str, tuple[int, int]] = {}  # by window operator: its records, and how many were late
     # For every operator with windows or timers: its open windows, or its timers up to TIMER_LOOKAHEAD_MS.
     due_ranges: dict[str, list[DueRange]] = {}
+    processing_due_ms: list[int] = []  # of each operator whose next processing timer is within a minute
     in_band_watermarks: dict[str, EpochWatermark] = {}  # they replace those of StartEpoch
     segments: list[SegmentRef] = []
     outputs: list[OutputRef] = []

@@ -103,6 +103,7 @@ class OperatorTable(VertexTable, frozen=True, kw_only=True):
     state_update_bytes: ByteCount = 0
     preload_state: bool = False
     window_s: Annotated[float, msgspec.Meta(ge=0.001, le=1e9)] = 10
+    combine: bool = False  # The reader adds the combining stage, as a map that has it too.
     max_rate: Positive | None = None
 
     @property

@@ -11,6 +11,7 @@ import msgspec
 
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import validate_name
+from streamscale.scenario.combining import add_combining_stages
 from streamscale.scenario.curve import Curve
 from streamscale.scenario.curve_file import read_curve, read_text_file
 from streamscale.scenario.format import OUTAGE_ACTIONS, ROLES, EventTable, JobTable, OperatorTable, ScenarioTable
@@ -34,6 +35,7 @@ OPERATOR_KEY_KINDS = {
     "state_update_bytes": ("keyed", "window"),
     "preload_state": ("keyed", "window"),
     "window_s": ("window",),
+    "combine": ("window",),
     "max_rate": ("sink",),
 }
 
@@ -123,6 +125,7 @@ def _validate_job(job: JobTable) -> JobTable:
             _require(schedule.source in source_names, f"source is {schedule.source!r}; expected one of {source_names}")
             _require(schedule.start_s < schedule.end_s, f"end_s is {schedule.end_s:g}; expected more than start_s")
     job = msgspec.structs.replace(job, operators=_sort_operators(job))
+    job = add_combining_stages(job)
     build_graph(job)
     return job
 

@@ -105,7 +105,7 @@ class KeyDescriber:
             return ([change], paths | used_paths, False) if change else ([], paths, False)
         returns_many = vertex.result_kind == "flat_map" or (kind == "keyed" and not _has_batch_function(vertex))
         # A window's result function gets no record, nor does on_timer.
-        argument_counts = {"window": [2], "keyed": [2, 1]}.get(kind, [1])
+        argument_counts = {"window": [2], "keyed": [2, 1, 1]}.get(kind, [1])
         slices = [
             self._analysis.slice_call(function, [Argument()] * count, prefix_paths((EACH,) * returns_many, paths))
             for function, count in zip(functions, argument_counts, strict=False)
@@ -130,7 +130,7 @@ class KeyDescriber:
         context = Argument(observed_paths=WHOLE)
         return [
             self._analysis.slice_call(function, arguments, NOTHING).description
-            for function, arguments in zip(functions, ([Argument(), context], [context]), strict=False)
+            for function, arguments in zip(functions, ([Argument(), context], [context], [context]), strict=False)
         ]
 
 

@@ -117,6 +117,15 @@ def test_timer_fires_within_one_period(has_input, due_s):
     assert bool(poll_times_s) != has_input
 
 
+@pytest.mark.parametrize("due_s", [8.5, 21, 47.01])
+def test_processing_timer_ends_the_polls(due_s):
+    def build_report(now_s):  # The epoch's coordinator_time_ms is 0.
+        return EpochDone(0, 0, processing_due_ms=[round((due_s - now_s) * 1000)] * (now_s < due_s))
+
+    epoch_times_s, poll_times_s = run_schedule(build_report)
+    assert poll_times_s and any(due_s <= time_s <= due_s + 3.02 for time_s in epoch_times_s)
+
+
 def test_held_back_timer_prevents_polls_until_the_idle_timeout_has_passed():
     times = {"events": SourceTime(IDLE_TIMEOUT_S, latest_ms=5000, active_ms=1000)}
     report = EpochDone(0, 0, source_times=times, due_ranges={"timed": [DueRange(3000, 3000, 1)]})

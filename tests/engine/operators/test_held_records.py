@@ -6,7 +6,7 @@ import types
 
 import pytest
 
-from streamscale.engine.operators.key_calls import KeyContext
+from streamscale.engine.operators.key_states import KeyContext
 from streamscale.engine.operators.time_sort import hold_record, release_records
 
 HEADERS = {

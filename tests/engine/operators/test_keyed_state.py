@@ -78,6 +78,19 @@ def test_small_change_to_a_large_value_uploads_under_500_bytes_and_is_restored(s
     assert harness.output["output"] == {key: [True] for key in range(KEY_COUNT)}
 
 
+@pytest.mark.parametrize(("state_type", "is_large"), [(Profile, True), (int, False)])
+def test_metrics_have_the_time_for_large_values(start_workers, state_type, is_large):
+    def keep_state(_, context):
+        context.state = context.state or state_type()
+
+    events = [(key, 0, 0) for _ in range(3) for key in range(KEY_COUNT)]
+    harness = start_workers(define_job(events, lambda each: each.process("state", keep_state, state=state_type)), 1)
+    for _ in range(3):
+        run_checkpoint(harness, KEY_COUNT)
+    metrics = harness.wait_for_metrics()["state"]
+    assert (0 < metrics.large_value_busy_s < metrics.busy_s) if is_large else metrics.large_value_busy_s == 0
+
+
 def test_closed_window_leaves_no_patch(start_workers):
     def add_page(profile, number):
         CHANGES["append"](profile, number)

@@ -36,7 +36,9 @@ def test_complex_graph_equals_the_sequential_run(tmp_path, is_per_record):
         build_operator("short", "window", "merge:hash", window_s=0.3, state_bytes_per_key=0, initial_parallelism=2),
         build_operator("long", "window", "short:hash left:hash", window_s=1, key_count=3, state_update_bytes=64),
         build_operator("final", "keyed", "long:hash short:hash merge:hash merge:hash", initial_parallelism=2),
+        build_operator("combined", "window", "short:hash split:hash", window_s=0.5, key_count=5, combine=True),
         build_operator("store", "sink", "final:forward"),
+        build_operator("totals", "sink", "combined:hash long:hash"),
         build_operator("archive", "sink", "long:rebalance", key_count=1, max_rate=1000),
     ]
     events = [

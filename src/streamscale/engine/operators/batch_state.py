@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike
 
+from streamscale.engine.collections.pages import StoredPageCache
 from streamscale.engine.state.patched_values import PatchedValues
 from streamscale.errors import InvalidInputError
 from streamscale.graph.key_groups import hash_keys, mix_integers
@@ -23,6 +24,7 @@ BYTES_TYPE = "bytes"
 # Columns of operators that emit without an input record: the encoded key, and when it is due.
 KEY_COLUMN = "_key"
 DUE_COLUMN = "_due_ms"
+PROCESSING_DUE_COLUMN = "_processing_due_ms"
 TIMER_SCHEMA = {KEY_COLUMN: BYTES_TYPE, DUE_COLUMN: "<i8"}
 
 
@@ -127,11 +129,16 @@ def read_patched_values(state: BatchState, name: str) -> list[bytes]:
     return state._patched_values[name].values
 
 
-def write_patched_values(state: BatchState, name: str, values: list[bytes]) -> None:
+def write_patched_values(state: BatchState, name: str, values: list[bytes], uses_patches: bool) -> None:
     """Store the changed ones of the values of all keys."""
     read_patched_values(state, name)
-    state._patched_values.pop(name).write_values(values)
+    state._patched_values.pop(name).write_values(values, uses_patches)
     state._operator.max_written_bytes = max(state._operator.max_written_bytes, sum(map(len, values)))
+
+
+def open_pages(state: BatchState, name: str, writes_early: bool, is_undoable: bool) -> StoredPageCache:
+    """Return the pages of all keys, which are stored in a bytes column."""
+    return StoredPageCache(state._store, name, state._rows, writes_early, is_undoable)
 
 
 def compute_identities(keys: Array, window_ends_ms: Array | None) -> tuple[Array, Array]:

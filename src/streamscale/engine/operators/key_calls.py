@@ -5,37 +5,28 @@ See journal/bugs/call-replay.md.
 
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass, replace
-from typing import Any, Generic, TypeVar
+from dataclasses import replace
+from itertools import count
+from types import GeneratorType
+from typing import Any
 
-from streamscale.engine.operators.batch_state import BatchState, read_patched_values
+from streamscale.engine.operators.key_states import KeyContext, KeyStates, RecordFunction, has_header, remove_timer
 from streamscale.engine.operators.record_snapshot import RecordSnapshot
-from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
-from streamscale.engine.operators.value_codec import VALUE_COLUMN, ValueCodec
+from streamscale.engine.operators.step import ErrorPolicy, OperatorStep, validate_emitted
 from streamscale.records.batch import Batch, Key
 from streamscale.records.nesting import validate_nesting
 from streamscale.records.ordering import OrderedBatch, order_fired_records
-
-State = TypeVar("State")
+from streamscale.records.value_copies import copy_value
 
 # A key gets a new snapshot once its calls have taken this long, which is several times the cost of the snapshot.
 _SNAPSHOT_INTERVAL_S = 100e-6
 _SNAPSHOT_INTERVAL_S_PER_BYTE = 100e-9
+_ASSIGNED_TIME_MESSAGE = (
+    "the function assigned context.time_ms, which is read-only: an emitted record has the event time of its input "
+    "record or timer. Set the event time with the source's time option, or emit the record from a timer"
+)
 
 
-@dataclass(slots=True)
-class KeyContext(Generic[State]):
-    """One key, as a per-record function sees it. The function may assign state and timer_ms."""
-
-    key: Key
-    state: State | None  # None for a new key; assign None to remove the state
-    timer_ms: int | None = None  # the event time at which on_timer runs for this key
-    time_ms: int = 0  # the event time of the current record or timer
-
-
-RecordFunction = Callable[[Any, KeyContext[State]], Iterable[Any] | None]
-TimerFunction = Callable[[KeyContext[State]], Iterable[Any] | None]
 # The function, the index of its record or None for a timer, the event time, and the emitted records.
 _Call = tuple[RecordFunction[Any], int | None, int, list[Any]]
 
@@ -55,28 +46,62 @@ class KeyCalls:
 
     _on_error: ErrorPolicy = "fail"
 
-    def __init__(self, contexts: list[KeyContext[Any]], records: OrderedBatch | None, step: OperatorStep) -> None:
-        self._contexts = contexts
+    def __init__(self, states: KeyStates, records: OrderedBatch | None, step: OperatorStep) -> None:
+        self.contexts = states.contexts
+        self._states = states
         self._records = records
         self._step = step
 
     def call_function(self, function: RecordFunction[Any], key_index: int, index: int | None, record: Any) -> list[Any]:
         """Process records[index]. The key's context must have its time_ms."""
-        context = self._contexts[key_index]
+        context = self.contexts[key_index]
         time_ms = context.time_ms
         try:
-            return [] if (outputs := function(record, context)) is None else self._step.copy_emitted(outputs)
+            outputs = [] if (emitted := function(record, context)) is None else self._step.copy_emitted(emitted)
         except Exception as error:
             self._reject_call(error, context.key, index, time_ms, record)
             return []
+        if context.time_ms != time_ms:
+            raise ValueError(_ASSIGNED_TIME_MESSAGE)
+        return outputs
 
-    def call_timer(self, on_timer: TimerFunction[Any], key_index: int) -> list[Any]:
-        """The key's context must have the timer's time_ms, and no timer_ms."""
-        return self.call_function(lambda _, context: on_timer(context), key_index, None, None)
+    def call_for_all_records(self, function: RecordFunction[Any]) -> tuple[list[int], list[Any]]:
+        """Return the index of each emitted record's input, and those records. Only for on_error="fail".
 
-    def write_state(self, write_contexts: Callable[[], None]) -> None:
-        """write_contexts must encode every state before it stores any."""
-        write_contexts()
+        It is call_function and OperatorStep.copy_emitted in one loop: each call costs as much as a small function.
+        """
+        assert self._records is not None
+        batch, step, get_time_s = self._records.batch, self._step, time.monotonic
+        contexts = map(self.contexts.__getitem__, self._states.batch_state.key_indexes.tolist())
+        indexes: list[int] = []
+        copies: list[Any] = []
+        due_s = step.progress_due_s
+        for index, record, context, time_ms in zip(count(), batch.to_records(), contexts, batch.times_ms.tolist()):
+            context.time_ms = time_ms
+            try:
+                if (emitted := function(record, context)) is not None:
+                    for each in emitted if type(emitted) is GeneratorType else validate_emitted(emitted):
+                        copies.append(copy_value(each))
+                        indexes.append(index)
+                        if get_time_s() >= due_s:
+                            due_s = step.report_calls(index)
+            except Exception as error:
+                self._reject_call(error, context.key, index, time_ms, record)
+            if context.time_ms is not time_ms and context.time_ms != time_ms:
+                raise ValueError(_ASSIGNED_TIME_MESSAGE)
+            if get_time_s() >= due_s:
+                due_s = step.report_calls(index + 1)
+        return indexes, copies
+
+    def call_timer(self, function: RecordFunction[Any], key_index: int) -> list[Any]:
+        """The key's context must have the time_ms of a timer that remove_timer has removed."""
+        return self.call_function(function, key_index, None, None)
+
+    def confirm_changes(self, key_index: int) -> None:
+        """Keep all changes to the key so far, even those that no call has made, if a later call fails."""
+
+    def write_state(self) -> None:
+        self._states.write_contexts()
 
     def _reject_call(self, error: Exception, key: Key, index: int | None, time_ms: int, record: Any) -> None:
         if index is None:
@@ -96,28 +121,19 @@ class UndoableKeyCalls(KeyCalls):
 
     _on_error: ErrorPolicy = "dead_letter"
 
-    def __init__(
-        self,
-        contexts: list[KeyContext[Any]],
-        records: OrderedBatch | None,
-        step: OperatorStep,
-        codec: ValueCodec,
-        state: BatchState,
-    ) -> None:
-        super().__init__(contexts, records, step)
-        self._codec = codec
-        self._state = state
+    def __init__(self, states: KeyStates, records: OrderedBatch | None, step: OperatorStep) -> None:
+        super().__init__(states, records, step)
         self._previous_dead_letter_count = len(step.dead_letters)
         # By key index: the snapshot, the calls since then, and their duration.
-        self._contents = list(read_patched_values(state, VALUE_COLUMN))
-        self._timers_ms = [context.timer_ms for context in contexts]
+        self._contents = list(states.contents)
+        self._timers_ms = [context.timer_ms for context in self.contexts]
         self._calls = defaultdict[int, list[_Call]](list)
-        self._durations_s = [0.0] * len(contexts)
+        self._durations_s = [0.0] * len(self.contexts)
         # A function may change its record.
         self._record_snapshot = RecordSnapshot(records.batch) if records else None
 
     def call_function(self, function: RecordFunction[Any], key_index: int, index: int | None, record: Any) -> list[Any]:
-        context, excess_s = self._contexts[key_index], self._durations_s[key_index] - _SNAPSHOT_INTERVAL_S
+        context, excess_s = self.contexts[key_index], self._durations_s[key_index] - _SNAPSHOT_INTERVAL_S
         if excess_s > 0 and excess_s > _SNAPSHOT_INTERVAL_S_PER_BYTE * len(self._contents[key_index]):
             self._take_snapshot(key_index)
         time_ms, start_s = context.time_ms, time.perf_counter()
@@ -127,34 +143,43 @@ class UndoableKeyCalls(KeyCalls):
             self._replay_calls(key_index)
             self._reject_call(error, context.key, index, time_ms, self._copy_record(index))
             return []
+        if context.time_ms != time_ms:
+            raise ValueError(_ASSIGNED_TIME_MESSAGE)
         self._durations_s[key_index] += time.perf_counter() - start_s
         self._calls[key_index].append((function, index, time_ms, outputs))
         return outputs
 
-    def call_timer(self, on_timer: TimerFunction[Any], key_index: int) -> list[Any]:
-        if self._step.snapshots_timers:
+    def call_timer(self, function: RecordFunction[Any], key_index: int) -> list[Any]:
+        context = self.contexts[key_index]
+        if self._step.snapshots_timers or self._states.writes_early:
             self._take_snapshot(key_index)
         if calls := self._calls.get(key_index):
-            calls.append((self._clear_fired_timer, None, self._contexts[key_index].time_ms, []))
+            calls.append((self._clear_fired_timer, None, context.time_ms, []))
         else:
-            self._timers_ms[key_index] = self._contexts[key_index].timer_ms = None
-        return super().call_timer(on_timer, key_index)
+            remove_timer(context, context.time_ms)
+            self._timers_ms[key_index] = context.timer_ms
+            if has_header(context):
+                self._save_context(key_index)
+        return super().call_timer(function, key_index)
 
-    def write_state(self, write_contexts: Callable[[], None]) -> None:
+    def confirm_changes(self, key_index: int) -> None:
+        self._take_snapshot(key_index)
+        self._save_context(key_index)
+
+    def write_state(self) -> None:
         try:
-            write_contexts()
+            super().write_state()
         except RecursionError:
             for key_index in list(self._calls):
                 self._take_snapshot(key_index)
-            write_contexts()
+            super().write_state()
         self._calls.clear()  # They refer to self.
 
     def _clear_fired_timer(self, _record: None, context: KeyContext[Any]) -> None:
         """Among repeated calls, it precedes each timer."""
-        if context.timer_ms is not None and int(context.timer_ms) == context.time_ms:
-            context.timer_ms = None
+        if remove_timer(context, context.time_ms):
             return
-        self._state.delete(self._state.is_new)
+        self._states.batch_state.delete(self._states.batch_state.is_new)
         del self._step.dead_letters[self._previous_dead_letter_count :]
         self._step.snapshots_timers = True
         records, snapshot = self._records, self._record_snapshot
@@ -179,7 +204,7 @@ class UndoableKeyCalls(KeyCalls):
 
     def _replay_separately(self, key_index: int, calls: list[_Call]) -> None:
         """Take a snapshot after each call, and reject those that raise or nest the state too deeply to encode it."""
-        context = self._contexts[key_index]
+        context = self.contexts[key_index]
         current_time_ms = context.time_ms
         self._restore_context(key_index)
         for call in calls:
@@ -198,7 +223,7 @@ class UndoableKeyCalls(KeyCalls):
         context.time_ms = current_time_ms
 
     def _repeat_call(self, key_index: int, call: _Call) -> None:
-        context = self._contexts[key_index]
+        context = self.contexts[key_index]
         function, index, context.time_ms, outputs = call
         outputs[:] = validate_nesting(
             self._step.copy_emitted(function(self._copy_record(index), context)), self._step.feeds_sink
@@ -209,25 +234,18 @@ class UndoableKeyCalls(KeyCalls):
         return self._record_snapshot.copy_record(index) if self._record_snapshot and index is not None else None
 
     def _save_context(self, key_index: int) -> None:
-        context = self._contexts[key_index]
-        (self._contents[key_index],) = self._codec.encode_values([context.state])
+        context = self.contexts[key_index]
+        self._contents[key_index] = self._states.save_context(context)
         self._timers_ms[key_index], self._durations_s[key_index] = context.timer_ms, 0.0
 
     def _restore_context(self, key_index: int) -> None:
-        context = self._contexts[key_index]
-        (context.state,) = self._codec.decode_values([self._contents[key_index]])
+        context = self.contexts[key_index]
+        self._states.restore_context(context, self._contents[key_index])
         context.timer_ms = self._timers_ms[key_index]
 
 
 def create_key_calls(
-    on_error: ErrorPolicy,
-    codec: ValueCodec,
-    state: BatchState,
-    contexts: list[KeyContext[Any]],
-    records: OrderedBatch | None,
-    step: OperatorStep,
+    on_error: ErrorPolicy, states: KeyStates, records: OrderedBatch | None, step: OperatorStep
 ) -> KeyCalls:
-    """contexts hold what codec has read from state. records is None if only timers will be called."""
-    if on_error == "fail":
-        return KeyCalls(contexts, records, step)
-    return UndoableKeyCalls(contexts, records, step, codec, state)
+    """records is None if only timers will be called."""
+    return (KeyCalls if on_error == "fail" else UndoableKeyCalls)(states, records, step)

@@ -8,27 +8,38 @@ from typing import Any
 import numpy as np
 
 from streamscale.engine.operators.base import StatefulOperator
-from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
-from streamscale.engine.operators.key_calls import (
-    KeyCalls,
+from streamscale.engine.operators.batch_state import (
+    DUE_COLUMN,
+    PROCESSING_DUE_COLUMN,
+    BatchState,
+    open_rows,
+    open_state,
+)
+from streamscale.engine.operators.key_calls import KeyCalls, TimerChangedError, create_key_calls
+from streamscale.engine.operators.key_states import (
+    NO_TIMER_FUNCTION,
     KeyContext,
     RecordFunction,
-    TimerChangedError,
+    StateType,
     TimerFunction,
-    create_key_calls,
+    find_processing_due_ms,
+    open_key_states,
+    remove_timer,
 )
 from streamscale.engine.operators.stateless import order_emitted
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
-from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
 from streamscale.engine.state.due_index import DueCounts
+from streamscale.engine.state.values import split_by_size
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys
+from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark
 from streamscale.records.batch import Array, Batch, Key, build_keys
 from streamscale.records.ordering import OrderedBatch, concatenate_ordered, order_fired_records
 
-_NO_TIMER_MS = 2**63 - 1
-_NO_TIMER_FUNCTION = "the function set timer_ms, but the operator has no on_timer function"
+# The keys whose processing timers one worker fires in one epoch, so that a burst does not hold up a checkpoint.
+MAX_PROCESSING_KEY_COUNT = 20_000
+_PROCESSING_LOOKAHEAD_MS = 60_000  # An idle job runs an epoch more often than that.
 
 
 class _TimerCalls:
@@ -80,15 +91,27 @@ class BatchKeyedOperator(StatefulOperator):
 
 
 class RecordKeyedOperator(StatefulOperator):
-    schema = VALUE_SCHEMA
-
-    def __init__(self, function: RecordFunction[Any], codec: ValueCodec, on_error: ErrorPolicy) -> None:
-        self._function = function
-        self._codec = codec
+    def __init__(self, function: RecordFunction[Any], state_type: StateType, on_error: ErrorPolicy) -> None:
+        self.schema = state_type.columns
+        self.state_type = state_type
         self.on_error = on_error
+        self._function = state_type.wrap_function(function)
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
+        state = open_state(self, records.batch.keys)
+        with state, open_key_states(self.state_type, state, self.on_error, step) as states:
+            calls = create_key_calls(self.on_error, states, records, step)
+            if self.on_error != "fail" or self.state_type.is_timed:
+                return self._process_with_timers(records, state, calls, step)
+            indexes, emitted = calls.call_for_all_records(self._function)
+            calls.write_state()
+        return order_emitted(records, indexes, emitted, step)
+
+    def _process_with_timers(
+        self, records: OrderedBatch, state: BatchState, calls: KeyCalls, step: OperatorStep
+    ) -> OrderedBatch:
         batch, functions = records.batch, self._list_functions(records, step)
+        contexts, find_due_ms = calls.contexts, self.state_type.find_due_ms
         watermarks_ms: list[int] = []  # at each record, if the operator has an in-band watermark
         if steps := step.watermark_steps:
             watermarks_ms = steps.compute_record_watermarks_ms(records, step.watermark.current).tolist()
@@ -100,7 +123,8 @@ class RecordKeyedOperator(StatefulOperator):
 
         def fire_timers(key_index: int, index: int, follows_record: bool) -> None:
             started_at_s, context = time.monotonic(), contexts[key_index]
-            for _ in _iterate_due_timers([context], [watermarks_ms[index]]):
+            for time_ms in _iterate_due_times(context, find_due_ms, watermarks_ms[index]):
+                context.time_ms = time_ms
                 if follows_record:  # The record has set a time that the watermark had passed.
                     timer_times_ms[len(outputs)] = context.time_ms
                     indexes.append(index)
@@ -111,20 +135,17 @@ class RecordKeyedOperator(StatefulOperator):
                     step.report_calls(index)
             step.firing_s += 0 if follows_record else time.monotonic() - started_at_s
 
-        with open_state(self, batch.keys) as state:
-            contexts = self._read_contexts(state)
-            calls = create_key_calls(self.on_error, self._codec, state, contexts, records, step)
-            inputs = zip(batch.to_records(), state.key_indexes.tolist(), batch.times_ms.tolist(), strict=True)
-            for index, (record, key_index, time_ms) in step.track_progress(inputs):
-                context = contexts[key_index]
-                if watermarks_ms and context.timer_ms is not None and context.timer_ms < watermarks_ms[index] + 1:
-                    fire_timers(key_index, index, follows_record=False)
-                context.time_ms = time_ms
-                outputs.append(calls.call_function(functions[index], key_index, index, record))
-                indexes.append(index)
-                if watermarks_ms and context.timer_ms is not None and context.timer_ms < watermarks_ms[index] + 1:
-                    fire_timers(key_index, index, follows_record=True)
-            calls.write_state(lambda: self._write_contexts(state, contexts))
+        inputs = zip(batch.to_records(), state.key_indexes.tolist(), batch.times_ms.tolist(), strict=True)
+        for index, (record, key_index, time_ms) in step.track_progress(inputs):
+            context = contexts[key_index]
+            if watermarks_ms and find_due_ms(context) <= watermarks_ms[index]:
+                fire_timers(key_index, index, follows_record=False)
+            context.time_ms = time_ms
+            outputs.append(calls.call_function(functions[index], key_index, index, record))
+            indexes.append(index)
+            if watermarks_ms and find_due_ms(context) <= watermarks_ms[index]:
+                fire_timers(key_index, index, follows_record=True)
+        calls.write_state()
         call_indexes, emitted = _flatten_outputs(outputs)
         output = order_emitted(records, np.array(indexes).take(call_indexes).tolist(), emitted, step)
         if timer_times_ms:
@@ -141,31 +162,23 @@ class RecordKeyedOperator(StatefulOperator):
         return [self._function] * len(records)
 
     def _call_timer(self, calls: KeyCalls, key_index: int) -> list[Any]:
-        raise ValueError(_NO_TIMER_FUNCTION)
-
-    def _read_contexts(self, state: BatchState) -> list[KeyContext[Any]]:
-        return list(map(KeyContext, state.keys.tolist(), self._codec.read_values(state)))
-
-    def _write_contexts(self, state: BatchState, contexts: list[KeyContext[Any]]) -> None:
-        self._codec.write_values(state, [context.state for context in contexts])
-        self._write_timers(state, [context.timer_ms for context in contexts])
-        is_empty = [context.state is None and context.timer_ms is None for context in contexts]
-        if any(is_empty):
-            state.delete(np.array(is_empty))
-
-    def _write_timers(self, state: BatchState, timers_ms: list[int | None]) -> None:
-        if timers_ms.count(None) < len(timers_ms):
-            raise ValueError(_NO_TIMER_FUNCTION)
+        raise ValueError(NO_TIMER_FUNCTION)
 
 
 class TimerOperator(RecordKeyedOperator, TimedOperator):
-    schema = VALUE_SCHEMA | TIMER_SCHEMA
+    """An operator with timers or a TTL. An expiry is a timer that emits nothing, so a replay repeats its position."""
 
     def __init__(
-        self, function: RecordFunction[Any], on_timer: TimerFunction[Any], codec: ValueCodec, on_error: ErrorPolicy
+        self,
+        function: RecordFunction[Any],
+        state_type: StateType,
+        on_error: ErrorPolicy,
+        on_timer: TimerFunction[Any] | None,
+        on_processing_timer: TimerFunction[Any] | None = None,
     ) -> None:
-        super().__init__(function, codec, on_error)
-        self.on_timer = on_timer
+        super().__init__(function, state_type, on_error)
+        self._on_timer = self._wrap_timer_function(on_timer)
+        self._on_processing_timer = self._wrap_timer_function(on_processing_timer)
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         try:
@@ -173,6 +186,32 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         except TimerChangedError as error:
             assert error.records is not None
             return super().process_records(error.records, step)
+
+    def fire_processing_timers(self, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None:
+        """Emit what is due at step.processing_time_ms. It follows fire_due."""
+        rows = self.store.open_due_index(PROCESSING_DUE_COLUMN).find_rows(Watermark(step.processing_time_ms))
+        if len(rows) > MAX_PROCESSING_KEY_COUNT:
+            rows = rows[self.store.read(PROCESSING_DUE_COLUMN, rows).argsort()[:MAX_PROCESSING_KEY_COUNT]]
+        parts = split_by_size(self.store.measure_rows(rows), max_part_bytes) if len(rows) else []
+        return concatenate_ordered([self._fire_processing_entries(open_rows(self, rows[part]), step) for part in parts])
+
+    def find_next_processing_ms(self, processing_time_ms: int) -> list[int]:
+        """Return at most the time of the next processing timer, if one is due within _PROCESSING_LOOKAHEAD_MS."""
+        index = self.store.open_due_index(PROCESSING_DUE_COLUMN)
+        firsts_ms = index.count_rows(processing_time_ms, processing_time_ms + _PROCESSING_LOOKAHEAD_MS).firsts_ms
+        return [int(each) for each in firsts_ms[:1]]
+
+    def count_by_due_time(self, input_watermark_ms: int, lookahead_ms: int) -> DueCounts:
+        index = self.store.open_due_index(DUE_COLUMN)
+        return index.count_rows(input_watermark_ms, input_watermark_ms + lookahead_ms)
+
+    def _wrap_timer_function(self, function: TimerFunction[Any] | None) -> RecordFunction[Any]:
+        def call_function(_record: None, context: KeyContext[Any]) -> Iterable[Any] | None:
+            if function is None:  # An earlier version of the job has set the timer.
+                raise ValueError(NO_TIMER_FUNCTION)
+            return function(context)
+
+        return self.state_type.wrap_function(call_function, is_timer=True)
 
     def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
         try:
@@ -183,47 +222,62 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
     def _fire_timers(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
         watermark, fired = step.watermark.current, _TimerCalls()
         is_covered = watermark.select_covered(np.array(watermark.time_ms), hash_keys(state.keys)[0])
-        with state:
-            contexts = self._read_contexts(state)
-            calls = create_key_calls(self.on_error, self._codec, state, contexts, None, step)
-            due_indexes = _iterate_due_timers(contexts, (watermark.time_ms - 1 + is_covered).tolist())
-            for _, key_index in step.track_progress(due_indexes):
-                fired.add_timer(contexts[key_index])
-                fired.outputs.append(calls.call_timer(self.on_timer, key_index))
-            calls.write_state(lambda: self._write_contexts(state, contexts))
+        with state, open_key_states(self.state_type, state, self.on_error, step) as states:
+            calls = create_key_calls(self.on_error, states, None, step)
+            limits = enumerate(zip(states.contexts, (watermark.time_ms - 1 + is_covered).tolist(), strict=True))
+            due_timers = (
+                (key_index, context, time_ms)
+                for key_index, (context, limit_ms) in limits
+                for time_ms in _iterate_due_times(context, self.state_type.find_due_ms, limit_ms)
+            )
+            for _, (key_index, context, time_ms) in step.track_progress(due_timers):
+                context.time_ms = time_ms
+                fired.add_timer(context)
+                fired.outputs.append(self._call_timer(calls, key_index))
+            calls.write_state()
         return fired.order_results(step)
 
-    def count_by_due_time(self, input_watermark_ms: int, lookahead_ms: int) -> DueCounts:
-        index = self.store.open_due_index(DUE_COLUMN)
-        return index.count_rows(input_watermark_ms, input_watermark_ms + lookahead_ms)
+    def _fire_processing_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
+        """The results have the first event time that is not late, or the clock's time if there is no watermark."""
+        watermark_ms, fired = step.watermark.current.time_ms, _TimerCalls()
+        outputs_by_key: list[list[list[Any]]] = []
+        with state, open_key_states(self.state_type, state, self.on_error, step) as states:
+            calls = create_key_calls(self.on_error, states, None, step)
+            for key_index, context in enumerate(states.contexts):
+                context.time_ms = step.processing_time_ms if watermark_ms == NO_WATERMARK_MS else watermark_ms + 1
+                fired.add_timer(context)
+                outputs_by_key.append(outputs := [])
+                for time_ms in _iterate_due_times(context, find_processing_due_ms, step.processing_time_ms):
+                    context.processing_timers.discard(time_ms)
+                    calls.confirm_changes(key_index)
+                    context.processing_time_ms = time_ms
+                    outputs.append(calls.call_function(self._on_processing_timer, key_index, None, None))
+                    if time.monotonic() >= step.progress_due_s:
+                        step.report_calls(key_index)
+            calls.write_state()
+        fired.outputs = [list(chain.from_iterable(outputs)) for outputs in outputs_by_key]
+        return fired.order_results(step)
 
     def _call_timer(self, calls: KeyCalls, key_index: int) -> list[Any]:
-        return calls.call_timer(self.on_timer, key_index)
-
-    def _read_contexts(self, state: BatchState) -> list[KeyContext[Any]]:
-        contexts = super()._read_contexts(state)
-        timers_ms = np.where(state.is_new, _NO_TIMER_MS, state[DUE_COLUMN])
-        for context, timer_ms in zip(contexts, timers_ms.tolist(), strict=True):
-            context.timer_ms = None if timer_ms == _NO_TIMER_MS else timer_ms
-        return contexts
-
-    def _write_timers(self, state: BatchState, timers_ms: list[int | None]) -> None:
-        due_ms = np.array([_NO_TIMER_MS if each is None else int(each) for each in timers_ms], np.int64)
-        is_changed = due_ms != state[DUE_COLUMN]
-        state.update(DUE_COLUMN, is_changed, due_ms[is_changed])
+        """A timer precedes an expiry at the same time."""
+        context = calls.contexts[key_index]
+        outputs = calls.call_timer(self._on_timer, key_index) if remove_timer(context, context.time_ms) else []
+        if self.state_type.ttl_ms:
+            calls.call_function(self.state_type.expire_state, key_index, None, None)
+        return outputs
 
 
-def _iterate_due_timers(contexts: list[KeyContext[Any]], limits_ms: list[int]) -> Iterator[int]:
-    """Prepare each context for on_timer and yield its index, while its timer is at most its element of limits_ms."""
-    for index, (context, limit_ms) in enumerate(zip(contexts, limits_ms, strict=True)):
-        previous_ms = None
-        while context.timer_ms is not None and (due_ms := int(context.timer_ms)) <= limit_ms:
-            if previous_ms is not None and due_ms <= previous_ms:
-                raise ValueError(
-                    f"on_timer set timer_ms of key {context.key!r} to {due_ms}; expected a time after {previous_ms}"
-                )
-            context.time_ms, context.timer_ms, previous_ms = due_ms, None, due_ms
-            yield index
+def _iterate_due_times(
+    context: KeyContext[Any], find_due_ms: Callable[[KeyContext[Any]], int], limit_ms: int
+) -> Iterator[int]:
+    """Yield the key's due times up to limit_ms. The caller fires each before it takes the next."""
+    previous_ms = None
+    while (due_ms := find_due_ms(context)) <= limit_ms:
+        if previous_ms is not None and due_ms <= previous_ms:
+            raise ValueError(
+                f"a timer set another timer of key {context.key!r} to {due_ms}; expected a time after {previous_ms}"
+            )
+        yield (previous_ms := due_ms)
 
 
 def _flatten_outputs(outputs: list[list[Any]]) -> tuple[Array, list[Any]]:

@@ -54,12 +54,14 @@ class OperatorStep:
     read_ahead_ms: int = 0  # the autoscaler counts the timers up to it as due: see estimate_read_ahead_ms
     marks_results: bool = False  # an operator below needs OrderedBatch.mark_results
     snapshots_timers: bool = False  # see TimerChangedError
+    processing_time_ms: int = 0  # the coordinator's clock at the start of the epoch
     window_record_count: int = 0
     late_count: int = 0  # of those
     fired_count: int = 0
     # Wall-clock times: of firing windows or timers, and apart from that of finding them.
     firing_s: float = 0.0
     search_s: float = 0.0
+    large_value_s: float = 0.0  # see OperatorMetrics.large_value_busy_s
     progress_due_s: float = field(default_factory=lambda: time.monotonic() + _PROGRESS_INTERVAL_S)
 
     def track_progress(self, values: Iterable[Value]) -> Iterator[tuple[int, Value]]:
@@ -87,9 +89,7 @@ class OperatorStep:
         copies: list[Any] = []
         if emitted is None:
             return copies
-        if type(emitted) is not GeneratorType and isinstance(emitted, (dict, str, bytes)):
-            raise TypeError(f"the function returned a {type(emitted).__name__}; yield it or return a list of records")
-        for record in emitted:
+        for record in emitted if type(emitted) is GeneratorType else validate_emitted(emitted):
             copies.append(copy_value(record))
             if time.monotonic() >= self.progress_due_s:
                 self._report_progress()
@@ -124,3 +124,10 @@ class OperatorStep:
         if self.check_budget:
             self.check_budget(self)
         self.progress_due_s = time.monotonic() + _PROGRESS_INTERVAL_S
+
+
+def validate_emitted(emitted: Iterable[Any]) -> Iterable[Any]:
+    """Refuse a single record in place of an iterable of records."""
+    if type(emitted) is not GeneratorType and isinstance(emitted, (dict, str, bytes)):
+        raise TypeError(f"the function returned a {type(emitted).__name__}; yield it or return a list of records")
+    return emitted

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from streamscale.engine.operators.held_records import decode_held_record, encode_held_record
-from streamscale.engine.operators.key_calls import KeyContext, RecordFunction
+from streamscale.engine.operators.key_states import KeyContext, RecordFunction
 from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.records.ordering import OrderedBatch

@@ -15,7 +15,7 @@ import msgspec
 from msgspec import inspect
 
 from streamscale.api.context import get_context
-from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState, read_patched_values, write_patched_values
+from streamscale.engine.operators.batch_state import BYTES_TYPE
 from streamscale.engine.operators.set_order import build_set_sorter
 from streamscale.engine.operators.type_checks import build_type_check
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
@@ -36,6 +36,7 @@ _MARKER = b"\xc1"  # the one byte with which no MessagePack value starts
 # In _CHECKSUMMED_FORMAT, the CRC-32 of the writer's state schema follows. A reader with that schema needs no check.
 _TAGGED_FORMAT, _CHECKSUMMED_FORMAT = 1, 2
 _CHECKSUM_BYTES = 4
+KEY_HEADER_PREFIX = _MARKER + b"\3"  # the format of a KeyHeader, which may contain a value
 _FLOAT_CODE = 0xCB  # the first byte of a MessagePack float
 # msgspec decodes a value of these kinds of schema nodes unchanged, or raises an error, whichever type has written it.
 _LOSSLESS_KINDS = {"any", "none", "bool", "int", "str", "bytes", "list", "dict"}
@@ -68,21 +69,20 @@ class ValueCodec:
         self.scalar_type = state_type if state_type in tuple(SCALAR_TYPES) and not self._prefix else None
         self._chunk_length = 1
 
-    def read_values(self, state: BatchState) -> list[Any]:
-        """Return the value of each key; None if it has none."""
-        return self.decode_values(read_patched_values(state, VALUE_COLUMN))
-
-    def write_values(self, state: BatchState, values: list[Any]) -> None:
-        contents = self.encode_values(values)
-        if self._has_unstable_encodings:
-            for index, (old, new) in enumerate(zip(read_patched_values(state, VALUE_COLUMN), contents, strict=True)):
-                # Decoding a set can permute its elements. The lower half of adler32 is the sum of the bytes.
-                may_be_permuted = len(old) == len(new) and old != new and not (adler32(old) ^ adler32(new)) & 0xFFFF
-                if may_be_permuted and self.encode_values(self.decode_values([old])) == [new]:
-                    contents[index] = old
-        write_patched_values(state, VALUE_COLUMN, contents)
+    def restore_permuted_contents(self, old_contents: list[bytes], contents: list[bytes]) -> None:
+        """Replace each of contents by its old one if they differ only in the order of a set's elements."""
+        if not self._has_unstable_encodings:
+            return
+        for index, (old, new) in enumerate(zip(old_contents, contents, strict=True)):
+            # The lower half of adler32 is the sum of the bytes.
+            may_be_permuted = len(old) == len(new) and old != new and not (adler32(old) ^ adler32(new)) & 0xFFFF
+            if may_be_permuted and not old.startswith(KEY_HEADER_PREFIX):
+                contents[index] = old if self.encode_values([self.decode_value(old)]) == [new] else new
 
     def decode_values(self, contents: list[bytes]) -> list[Any]:
+        if not self._prefix and self.scalar_type is not float:
+            with suppress(msgspec.DecodeError):
+                return [self._decode(content) if content else None for content in contents]
         return list(map(self.decode_value, contents))
 
     def decode_value(self, content: bytes) -> Any:

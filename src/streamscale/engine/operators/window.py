@@ -2,7 +2,6 @@
 
 from abc import abstractmethod
 from collections.abc import Callable, Mapping
-from functools import cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -10,11 +9,11 @@ from numpy.typing import ArrayLike
 
 from streamscale.api.connectors import DeadLetter
 from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
-from streamscale.engine.operators.key_calls import KeyContext, create_key_calls
+from streamscale.engine.operators.key_calls import create_key_calls
+from streamscale.engine.operators.key_states import KeyContext, StateType, mark_window_records, open_key_states
 from streamscale.engine.operators.stateless import REJECTED, build_output
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
-from streamscale.engine.operators.value_codec import VALUE_SCHEMA, ValueCodec
 from streamscale.engine.state.due_index import DueCounts
 from streamscale.records.batch import Array, Batch, Key
 from streamscale.records.ordering import OrderedBatch, order_fired_records
@@ -127,49 +126,56 @@ class RecordWindowOperator(WindowOperator):
     def __init__(
         self,
         size_ms: int,
-        create_state: Callable[[], Any],
+        create_state: Callable[..., Any],
         add: Callable[[Any, Any], Any],
         result: Callable[[Window, Any], Any],
-        codec: ValueCodec,
+        state_type: StateType,
         on_error: ErrorPolicy,
     ) -> None:
-        super().__init__(size_ms, VALUE_SCHEMA)
+        super().__init__(size_ms, state_type.columns)
         self._create_state = create_state
         self._add = add
         self._result = result
-        self._codec = codec
+        self.state_type = state_type
         self.on_error = on_error
 
     def get_state_type(self) -> Callable[[], Any]:
         return self._create_state
 
     def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None:
-        contexts = list(map(KeyContext, state.keys.tolist(), self._codec.read_values(state)))
-        calls, add = create_key_calls(self.on_error, self._codec, state, contexts, records, step), self._add_record
-        inputs = zip(records.batch.to_records(), state.key_indexes.tolist(), strict=True)
-        for index, (record, key_index) in step.track_progress(inputs):
-            calls.call_function(add, key_index, index, record)
-        calls.write_state(lambda: self._codec.write_values(state, [context.state for context in contexts]))
-        if step.dead_letters:
-            state.delete(np.array([context.state is None for context in contexts]))
+        with open_key_states(self.state_type, state, self.on_error, step) as states:
+            calls = create_key_calls(self.on_error, states, records, step)
+            add = self.state_type.wrap_function(self._add_record)
+            if self.on_error == "fail":
+                calls.call_for_all_records(add)
+            else:
+                inputs = zip(records.batch.to_records(), state.key_indexes.tolist(), strict=True)
+                for index, (record, key_index) in step.track_progress(inputs):
+                    calls.call_function(add, key_index, index, record)
+            calls.write_state()
 
     def _add_record(self, record: Any, context: KeyContext[Any]) -> None:
         context.state = self._add(self._create_state() if context.state is None else context.state, record)
         if context.state is None:
             raise TypeError("the window's add function returned None; expected the new state")
+        if self.state_type.collection:
+            mark_window_records(context)
 
     def _build_results(
         self, windows: OrderedBatch, state: BatchState, ends_ms: Array, step: OperatorStep
     ) -> OrderedBatch:
         results = []
-        read_original_values = cache(lambda: self._codec.read_values(state))  # result may change its value
-        closed = zip(state.keys.tolist(), ends_ms.tolist(), self._codec.read_values(state), strict=True)
-        for index, (key, end_ms, value) in step.track_progress(closed):
-            window = Window(key, end_ms - self.size_ms, end_ms)
-            try:
-                results.append(copy_result(self._result(window, value)))
-            except Exception as error:
-                record = {**window._asdict(), "state": read_original_values()[index]}
-                step.reject_record(error, self.on_error, windows, index, record)
-                results.append(REJECTED)
+        with open_key_states(self.state_type, state, self.on_error, step) as states:
+            for index, (context, end_ms) in step.track_progress(zip(states.contexts, ends_ms.tolist(), strict=True)):
+                window = Window(context.key, end_ms - self.size_ms, end_ms)
+                try:
+                    results.append(copy_result(self._result(window, context.state)))
+                except Exception as error:
+                    record = window._asdict()
+                    if self.on_error != "fail":
+                        states.restore_context(context, states.contents[index])  # result may have changed it
+                        record["state"] = copy_result(context.state)
+                    step.reject_record(error, self.on_error, windows, index, record)
+                    results.append(REJECTED)
+            states.clear_collections()
         return build_output(windows, results, "map", step, self.on_error)

@@ -11,7 +11,7 @@ from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.due_index import DueIndex
 from streamscale.engine.state.index import NO_ROW
-from streamscale.engine.state.layout import LIVE, TOMBSTONE, Rows, get_field_name
+from streamscale.engine.state.layout import LIVE, TOMBSTONE, Rows, get_field_name, unpack_reference
 from streamscale.engine.state.patched_values import MIN_PATCHED_BYTES, PatchedValues, find_patch_rows
 from streamscale.engine.state.steps import StepRunner
 from streamscale.engine.state.table import RowTable
@@ -137,6 +137,21 @@ class StateAccess:
     def read_bytes(self, column: str, rows: Rows) -> list[bytes]:
         return self._table.value_logs[get_field_name(column)].read_rows(rows, self._epoch)
 
+    def read_value(self, column: str, key_hash: int, tag: int) -> bytes:
+        """Return one identity's value, or b"" if it has none. It takes microseconds unless has_slow_reads()."""
+        row, record = self._table.index.find_row(key_hash, tag)
+        if row == NO_ROW:
+            return b""
+        reference = unpack_reference(record, self._layout.field_offsets[name := get_field_name(column)])
+        return self._table.value_logs[name].read_local_value(*reference) or self.read_bytes(column, np.array([row]))[0]
+
+    def has_slow_reads(self) -> bool:
+        """Return whether a read may wait for the network or the disk, so that fewer and larger ones are faster."""
+        return self.has_remote_values() or self._background.has_recent_disk_read()
+
+    def read_identities(self, rows: Rows) -> tuple[Hashes, Hashes]:
+        return self._table.read_field("hash", rows), self._table.read_field("tag", rows)
+
     def write_bytes(self, column: str, rows: Rows, values: Sequence[bytes]) -> None:
         name = get_field_name(column)
         if len(values) != len(rows):
@@ -151,8 +166,7 @@ class StateAccess:
     def delete(self, rows: Rows) -> None:
         rows = self._add_patch_rows(rows)
         self._undo_log.stamp_rows(rows, self._epoch)
-        hashes, tags = self._table.read_field("hash", rows), self._table.read_field("tag", rows)
-        self._table.reset_rows(rows, hashes, tags, self._epoch, TOMBSTONE)
+        self._table.reset_rows(rows, *self.read_identities(rows), self._epoch, TOMBSTONE)
 
     def open_due_index(self, column: str) -> DueIndex:
         """Return an index of the owned live rows by an int64 column. Do not keep it."""

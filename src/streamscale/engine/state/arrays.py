@@ -6,6 +6,7 @@ import os
 import resource
 import time
 from collections.abc import Iterator
+from operator import mul
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +37,8 @@ class SpillingArray:
         self._word_dtype = np.dtype(f"u{math.gcd(4, self._data.itemsize)}")
         word_count = self._data.itemsize // self._word_dtype.itemsize
         self._multipliers = mix_integers(np.arange(word_count)).astype(np.uint32) | 1
+        self._multiplier_values: list[int] = self._multipliers.tolist()
+        self._word_format: Any = self._word_dtype.char
         self.grow(length)
 
     def __len__(self) -> int:
@@ -56,6 +59,15 @@ class SpillingArray:
         if count_read_blocks() > block_count:
             self._disk_read_time_s = time.monotonic()
         return elements
+
+    def read_element(self, index: int) -> bytes:
+        """Like take for one index, at a tenth of its cost."""
+        content = self._data[index : index + 1].tobytes()
+        if self._checksums is not None:
+            checksum = sum(map(mul, memoryview(content).cast(self._word_format), self._multiplier_values))
+            if checksum & 0xFFFFFFFF != self._checksums.item(index):
+                raise CorruptObjectError(f"local state file {self._path} is corrupt: it does not match its checksums")
+        return content
 
     def put(self, indexes: Rows, elements: NDArray[Any]) -> None:
         """Of several elements with the same index, the last one remains."""
@@ -151,6 +163,10 @@ class RecordArray(SpillingArray):
         if self._access_cache(indexes):
             return view_opaque(self._cached_elements).copy().view(self._data.dtype)
         return super().take(indexes)
+
+    def read_element(self, index: int) -> bytes:
+        self._flush_cache()
+        return super().read_element(index)
 
     def put(self, indexes: Rows, elements: NDArray[Any]) -> None:
         self._flush_cache()

@@ -1,5 +1,7 @@
 """A vectorised open-addressing hash index from 128-bit key identities to row numbers."""
 
+import struct
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +14,7 @@ from streamscale.graph.key_groups import Hashes
 NO_ROW = 0
 _MAX_LOAD_FACTOR = 0.4
 REHASH_STEP_ROW_COUNT = 32768
+_IDENTITY = struct.Struct("<QQ")  # the start of a row
 
 
 class HashIndex:
@@ -38,6 +41,18 @@ class HashIndex:
             rows[missing], found = _probe_slots(self._previous_slots, self._records, hashes[missing], tags[missing])
             records.put(missing, found)
         return rows, records
+
+    def find_row(self, key_hash: int, tag: int) -> tuple[int, bytes]:
+        """Like find_rows for one identity, without NumPy's fixed cost. The content of NO_ROW is empty."""
+        identity = _IDENTITY.pack(key_hash, tag)
+        for slots in filter(None, (self._slots, self._previous_slots)):
+            position, step, mask = key_hash + tag, 0, len(slots) - 1
+            while (row := int.from_bytes(slots.read_element(position & mask), sys.byteorder)) != NO_ROW:
+                if (content := self._records.read_element(row)).startswith(identity):
+                    return row, content
+                step += 1
+                position += step
+        return NO_ROW, b""
 
     def reserve_slots(self, added_count: int, existing_row_count: int) -> None:
         """Prepare for insert_rows. This is the only step that can fail, on a full disk."""

@@ -1,5 +1,6 @@
 """The row format, which is the same in the local table and in segments."""
 
+import struct
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,7 @@ FREE, LIVE, TOMBSTONE = 0, 1, 2
 
 # A "bytes" column holds this reference. Its own epoch keeps an unchanged value out of a changed row's delta.
 VALUE_REFERENCE = np.dtype([("checksum", "<u8"), ("location", "<i8"), ("length", "<u4"), ("epoch", "<u4")])
+unpack_reference = struct.Struct("<QqI").unpack_from  # its checksum, location and length
 # A location is (file ID << OFFSET_BITS) | offset.
 OFFSET_BITS = 40
 OFFSET_MASK = (1 << OFFSET_BITS) - 1
@@ -44,6 +46,7 @@ class RowLayout:
         self.key_group_count = key_group_count
         self.dtype = np.dtype([*_ROW_HEADER, *sorted(fields.items(), key=lambda field: field[1].itemsize % 8 != 0)])
         self.value_fields = [name for name, dtype in fields.items() if dtype is VALUE_REFERENCE]
+        self.field_offsets: dict[str, int] = {name: field[1] for name, field in (self.dtype.fields or {}).items()}
         description = ";".join(f"{name}={dtype.base.str}{dtype.shape}" for name, dtype in fields.items())
         self.fingerprint = xxhash.xxh3_64_intdigest(f"{key_group_count};{description}".encode())
 

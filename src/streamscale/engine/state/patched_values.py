@@ -54,11 +54,11 @@ class PatchedValues:
         if max(self._base_lengths, default=0) >= MIN_PATCHED_BYTES:
             self._apply_patches()
 
-    def write_values(self, values: Sequence[bytes]) -> None:
+    def write_values(self, values: Sequence[bytes], uses_patches: bool = True) -> None:
         """Store one value for each row. An unchanged one changes no row."""
         indexes = [index for index, (old, new) in enumerate(zip(self.values, values, strict=True)) if old != new]
-        if max(self._base_lengths, default=0) >= MIN_PATCHED_BYTES:
-            indexes = self._write_patches(indexes, values)
+        if self._patches or (uses_patches and max(self._base_lengths, default=0) >= MIN_PATCHED_BYTES):
+            indexes = self._write_patches(indexes, values, uses_patches)
         if len(indexes) == len(values):
             self._store.write_bytes(self._column, self._rows, values)
         elif indexes:
@@ -75,11 +75,11 @@ class PatchedValues:
             if not content.startswith(xxhash.xxh3_64_digest(value)):
                 raise CorruptObjectError(f"a patched value of column {self._column!r} does not match its checksum")
 
-    def _write_patches(self, indexes: list[int], values: Sequence[bytes]) -> list[int]:
+    def _write_patches(self, indexes: list[int], values: Sequence[bytes], uses_patches: bool) -> list[int]:
         """Replace the patches of the changed values at indexes, and return those that must be written whole."""
         whole_indexes, patched_indexes, levels, contents, obsolete_rows = [], [], [], [], []
         for index in indexes:
-            level, content = self._build_patch(index, values[index])
+            level, content = self._build_patch(index, values[index]) if uses_patches else (0, b"")
             obsolete_rows += [row for row, _ in self._patches[index][level:]]
             if level:
                 patched_indexes.append(index)

@@ -14,6 +14,8 @@ from streamscale.graph.spec import OperatorSpec
 
 CLASS_TYPES = (inspect.StructType, inspect.DataclassType, inspect.TypedDictType, inspect.NamedTupleType)
 _PLAIN_KINDS = {"any", "none", "bool", "int", "float", "str", "bytes", "list", "dict"}
+# By the kind whose values it can read.
+_COLLECTION_KINDS = {"dict": "MapState", "list": "ListState", "set": "ListState"}
 
 # The indexes of the nodes of a union's members.
 _Union = list[int]
@@ -60,7 +62,8 @@ def format_tag(member: inspect.Type) -> str:
     return f"{member.tag_field}={member.tag!r}" if isinstance(member, inspect.StructType) and member.tag_field else ""
 
 
-def encode_schema(state_type: Any) -> str:
+def encode_schema(state_type: Any, is_collection: bool = False) -> str:
+    """If is_collection, state_type is the dict or list type with the same elements."""
     nodes: list[_Node] = []
     indexes: dict[Any, int] = {}  # by class, which ends a recursion, or by encoded node
 
@@ -101,13 +104,18 @@ def encode_schema(state_type: Any) -> str:
             case inspect.CustomType() if member.cls is object:
                 return _Node("any")
             case inspect.CustomType():
-                raise TypeError(f"{member.cls.__name__} is not a dataclass, a Struct or a supported standard type")
+                if (name := member.cls.__name__) in _COLLECTION_KINDS.values():
+                    raise TypeError(f"a {name} must be an operator's whole state, and not a part of another type")
+                raise TypeError(f"{name} is not a dataclass, a Struct or a supported standard type")
         return _Node(type(member).__name__.removesuffix("Type").lower())
 
     try:
         root = add_type(inspect.type_info(state_type))
     except TypeError as error:
         raise InvalidInputError(f"state type {state_type!r} cannot be stored: {error}") from error
+    if is_collection:
+        nodes.append(_Node(_COLLECTION_KINDS[nodes[root[0]].kind], nodes[root[0]].fields))
+        root = [len(nodes) - 1]
     # A key whose state is None has no stored value.
     return msgspec.json.encode(_Schema([index for index in root if nodes[index].kind != "none"], nodes)).decode()
 
@@ -190,7 +198,7 @@ class _Comparison:
         else:
             for position, new_field in enumerate(new.fields):
                 old_type = [old_index] if old.kind == "any" else old.fields[position].type
-                element_path = path.append_element(DICTIONARY_POSITIONS[position] if new.kind == "dict" else "")
+                element_path = path.append_element(DICTIONARY_POSITIONS[position] if len(new.fields) == 2 else "")
                 self.compare_unions(old_type, new_field.type, element_path)
 
     def _require_plain_values(self, old: _Node, path: FieldPath) -> None:
@@ -247,6 +255,8 @@ def _can_read(old: _Node, new: _Node) -> bool:
         return all(values.get(name, value) == value and value in values.values() for name, value in old.members)
     if old.kind == "enum":
         return all(type(value).__name__ == new.kind for _, value in old.members)
+    if new.kind == _COLLECTION_KINDS.get(old.kind):
+        return True
     return (old.kind, old.tag) == (new.kind, new.tag) or (old.kind, new.kind) in (("int", "float"), ("set", "list"))
 
 

@@ -44,7 +44,7 @@ class RowTable:
         self._records.put(np.zeros(1, np.int64), self._free_record)
         self._end_row = 1
         self._free_rows: list[Rows] = []
-        self._due_index: DueIndex | None = None
+        self._due_indexes: dict[str, DueIndex] = {}  # by field
 
     def find_rows(self, hashes: Hashes, tags: Hashes) -> Rows:
         """Return the row of each identity, or NO_ROW. Accesses to exactly these rows are then sequential."""
@@ -115,8 +115,8 @@ class RowTable:
             value_log.update_references(rows, previous[name], records[name])
         self._records.put(rows, records)
         self._row_epochs.put(rows, records["epoch"])
-        if self._due_index:
-            self._due_index.record_change(rows, previous, records)
+        for due_index in self._due_indexes.values():
+            due_index.record_change(rows, previous, records)
 
     def reset_rows(self, rows: Rows, hashes: Hashes, tags: Hashes, epoch: int, status: int) -> None:
         """Set the identity and status of rows, with zeros and empty values in all columns."""
@@ -135,10 +135,10 @@ class RowTable:
         self._records.put(rows, records)
 
     def write_field(self, name: str, rows: Rows, values: Any) -> None:
-        previous = self.get_records(rows) if self._due_index and self._due_index.name == name else None
+        previous = self.get_records(rows) if name in self._due_indexes else None
         self._records.write_field(name, rows, values)
-        if self._due_index and previous is not None:
-            self._due_index.record_change(rows, previous, self.get_records(rows))
+        if previous is not None:
+            self._due_indexes[name].record_change(rows, previous, self.get_records(rows))
 
     def record_change_epoch(self, rows: Rows, epoch: int) -> None:
         """Call it for rows whose epoch field is set for the first time after a checkpoint."""
@@ -175,10 +175,10 @@ class RowTable:
             self.free_rows(rows[self.read_field("epoch", rows) <= epochs[self.read_field("key_group", rows)]])
 
     def open_due_index(self, name: str, key_groups: KeyGroupMask) -> DueIndex:
-        """Return an index of the int64 field name. It follows the table until one of other arguments is opened."""
-        index = self._due_index
-        if index is None or index.name != name or np.count_nonzero(index.key_groups != key_groups):
-            index = self._due_index = DueIndex(self._records, name, key_groups)
+        """Return an index of the int64 field name. It follows the table until one of other key_groups is opened."""
+        index = self._due_indexes.get(name)
+        if index is None or np.count_nonzero(index.key_groups != key_groups):
+            index = self._due_indexes[name] = DueIndex(self._records, name, key_groups)
         return index
 
     def scan_field(self, name: str, key_groups: KeyGroupMask) -> Iterator[NDArray[Any]]:

@@ -4,6 +4,7 @@ Downloading a block and reclaiming a mostly dead local file are the same operati
 live values, then the compute thread updates their locations.
 """
 
+import os
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, wait
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from streamscale.buffers import Buffer
@@ -163,6 +165,13 @@ class ValueLog:
             if not copy.has_started:
                 self._background.submit_read(copy.run_copy)
         return [*fetches, *(copy.completion for copy in copies)]
+
+    def read_local_value(self, checksum: int, location: int, length: int) -> bytes | None:
+        """Return None unless the value is intact in a local file; read_rows handles every case."""
+        if not isinstance(file := self._files.get(location >> OFFSET_BITS), LocalFile):
+            return None
+        value = os.pread(file.descriptor, length, location & OFFSET_MASK)
+        return value if xxhash.xxh3_64_intdigest(value) == checksum else None
 
     def read_rows(self, rows: Rows, epoch: int) -> list[bytes]:
         self.has_been_read = True

@@ -337,6 +337,7 @@ class Attempt:
                 epoch.add_work(firing_fraction * work_s, {plan.name: 1.0})
                 epoch.add_work(search_fraction * work_s, {})
                 epoch.get_origin_report(plan.name).search_s = search_fraction * work_s
+            counters.large_value_busy_s += step.large_value_s / elapsed_s * (counters.busy_s - previous_busy_s)
             if step.fired_count:
                 counters.firing_busy_s += (firing_fraction + search_fraction) * (counters.busy_s - previous_busy_s)
         self._environment.marker.set_operator("")

@@ -11,6 +11,7 @@ from streamscale.engine.event_time.in_band import find_source_ceilings_ms
 from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks, encode_message
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
+from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.state_parts import split_by_state_size
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
@@ -142,10 +143,10 @@ class Executor:
         plan, counters = epoch.plan.operators[index], epoch.meter.counters[index]
         operator = self._environment.job.vertices[index].implementation
         step = self._create_step(index, epoch)
-        if plan.name in epoch.plan.in_band_operators:
+        if epoch.plan.is_in_band(index):
             self._in_band.advance_watermark(epoch, step, self._tasks.inboxes[epoch.command.epoch, index].broadcasts)
         records = None if index in self._readers else self._take_input(task)
-        step.marks_results = plan.marks_results
+        step.marks_results, step.processing_time_ms = plan.marks_results, epoch.command.coordinator_time_ms
         counters.epoch_count += 1
         step.expected_call_count = len(records or ())
         check_fan_out = None
@@ -179,6 +180,10 @@ class Executor:
                 output = concatenate_ordered([output, fired])
             else:
                 output = append_fired_records(output, fired, index)
+        if isinstance(operator, TimerOperator) and operator.state_type.has_processing_timers:
+            if fired := operator.fire_processing_timers(step, budget.state_part_bytes):
+                output = append_fired_records(output, fired, index)
+            epoch.done.processing_due_ms += operator.find_next_processing_ms(step.processing_time_ms)
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             start_s = time.monotonic()
@@ -217,7 +222,7 @@ class Executor:
         self._uploader.finish_epoch(epoch.done)
 
     def _create_step(self, index: int, epoch: Epoch) -> OperatorStep:
-        watermark = epoch.command.watermarks.get(epoch.plan.operators[index].name, EpochWatermark())
+        watermark = epoch.command.watermarks.get(epoch.plan.operators[index].watermark_name, EpochWatermark())
         operators, edges = self._environment.graph.operators, epoch.plan.operators[index].outputs
         feeds_sink = any(operators[edge.operator_index].kind == "sink" for edge in edges)
         return OperatorStep(index, watermark, self._locate_record, self._report_progress, feeds_sink=feeds_sink)

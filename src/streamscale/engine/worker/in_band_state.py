@@ -25,7 +25,7 @@ class InBandState:
 
     def advance_watermark(self, epoch: Epoch, step: OperatorStep, broadcasts: list[Chunk]) -> None:
         """Set step.watermark and step.watermark_steps from the ReaderSteps in broadcasts, and report the former."""
-        name, planned = epoch.plan.operators[step.operator_index].name, step.watermark
+        name, planned = epoch.plan.operators[step.operator_index].watermark_name, step.watermark
         readers, operators = [decode_reader_steps(each.layout) for each in broadcasts], epoch.plan.in_band_operators
         if not operators[name].window_size_ms:
             step.read_ahead_ms = estimate_read_ahead_ms(operators, readers, name)

@@ -87,7 +87,12 @@ class NextGeneration:
         for index in sorted(current.operators.keys() | self.plan.operators.keys()):
             spec = graph.operators[index]
             # An async operator's handover is empty. It delays the new owner's calls until the old owner's have ended.
-            if spec.is_stateful or isinstance(environment.job.vertices[index].implementation, AsyncMapOperator):
+            is_async = isinstance(environment.job.vertices[index].implementation, AsyncMapOperator)
+            if (
+                spec.is_stateful
+                or is_async
+                or (self.plan if index in self.plan.operators else current).is_in_band(index)
+            ):
                 self.handovers[index] = self._plan_handover(current, index, np.ones(graph.key_group_count, bool))
             if spec.is_stateful and index not in environment.stores:
                 environment.open_store(index).restore(committed_epoch, current.get_owned_key_groups(index), [], True)

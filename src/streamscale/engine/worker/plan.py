@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from streamscale.api.job import Job, KeyFunction, RecordKeyFunction
+from streamscale.api.job import Job, KeyFunction, RecordKeyFunction, Vertex
 from streamscale.engine.event_time.graph_order import (
     find_in_band_operators,
     find_marking_operators,
@@ -13,6 +13,7 @@ from streamscale.engine.event_time.graph_order import (
 )
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
+from streamscale.engine.operators.combining import CombineOperator
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot, get_slot_shares
 from streamscale.graph.shifts import Holders, Shift, get_owning_workers, index_workers
@@ -48,6 +49,7 @@ class OperatorPlan:
     step_edges: list[Shuffle] = field(default_factory=list)  # likewise its ReaderSteps, for each InBandOperator
     marks_results: bool = False  # see OperatorStep
     is_routed_evenly: bool = False
+    watermark_name: str = ""  # the operator whose watermark it has: itself, or the window for which it combines
     runs_ahead: bool = False  # its later epochs go before the earlier ones of the worker's other operators
 
 
@@ -86,6 +88,7 @@ class WorkerPlan:
                 plans[name] = OperatorPlan(name, group, subtasks, owned, owned, "key" in routing[name], shares, weight)
                 plans[name].is_routed_evenly = "even" in routing[name]
                 plans[name].marks_results = name in marking_names
+                plans[name].watermark_name = _get_watermark_name(vertex)
                 self.operators[index] = plans[name]
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
                 if shuffle := self._add_edge(graph.group_names[input_.upstream], group, index, input_index, mode):
@@ -96,9 +99,9 @@ class WorkerPlan:
             for input_index, sender in enumerate(related_sources.get(name, ())):
                 if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):
                     plans[sender].proposal_edges.append(shuffle)
-        for name, operator in self.in_band_operators.items():
-            index = operator.operator_index
-            for input_index, sender in enumerate(operator.related_sources, len(job.vertices[index].inputs)):
+        for index, vertex in enumerate(job.vertices):
+            name, operator = vertex.spec.name, self.in_band_operators.get(_get_watermark_name(vertex))
+            for input_index, sender in enumerate(operator.related_sources if operator else (), len(vertex.inputs)):
                 if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):
                     plans[sender].step_edges.append(shuffle)
         for plan in plans.values():
@@ -130,6 +133,10 @@ class WorkerPlan:
 
     def get_worker_index(self, group: str) -> int:
         return self._workers[group][self._slot]
+
+    def is_in_band(self, operator_index: int) -> bool:
+        """Return whether the operator has an in-band watermark, which moves with its key groups."""
+        return self.operators[operator_index].watermark_name in self.in_band_operators
 
     def count_workers(self, group: str) -> int:
         return len(self._workers[group])
@@ -195,6 +202,10 @@ class WorkerPlan:
         if group not in self._holders:
             self._holders[group] = get_owning_workers(self.assignment, group)
         return self._holders[group]
+
+
+def _get_watermark_name(vertex: Vertex) -> str:
+    return vertex.implementation.window_name if isinstance(vertex.implementation, CombineOperator) else vertex.spec.name
 
 
 def _list_input_origins(job: Job) -> dict[str, set[str]]:

@@ -83,6 +83,7 @@ class Shifter:
             vertex, new = self._environment.job.vertices[index], new_plan.operators[index]
             # An async operator's transfer is empty. It delays the receiver's calls until the sender's have ended.
             has_content = vertex.spec.is_stateful or isinstance(vertex.implementation, AsyncMapOperator)
+            has_content |= new_plan.is_in_band(index)
             if new.owned is old.owned or not (has_content or index in self._readers):
                 continue
             if moved := new_plan.split_by_owner(old.group, old.owned & ~new.owned):

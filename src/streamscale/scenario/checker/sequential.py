@@ -84,6 +84,9 @@ class _KeyStates:
         firsts, key_numbers = np.flatnonzero(is_first), np.cumsum(is_first) - 1
         lasts = np.append(firsts[1:], len(keys)) - 1
         rows = keys[firsts] if self._is_dense else self._find_rows(keys[firsts])
+        if logic.table.combine:
+            self.totals[rows] += np.add.reduceat(mix_integers(records.values[order]), firsts)
+            return records.values
         positions = np.arange(len(keys)) + (self.counts[rows] - firsts)[key_numbers]
         sums = np.append(np.uint64(0), np.cumsum(compute_digest_terms(records.values[order], positions)))
         values = sums[1:] + (self.digests[rows] - sums[firsts])[key_numbers]
@@ -146,7 +149,7 @@ class SequentialRun:
                     records, window_late_count = self._run_window(logic, records, own_watermarks)
                 late_count += window_late_count
                 paths[name] = {(name, 0): np.ones(len(records.ids), np.int64)}
-            elif table.kind != "sink":
+            elif table.kind != "sink" and not table.combine:
                 indexes, ids = logic.select_outputs(records.ids, records.times_ms)
                 records = (records if indexes is None else records.take(indexes))._replace(ids=ids)
                 if indexes is not None:

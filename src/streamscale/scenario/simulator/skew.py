@@ -55,7 +55,8 @@ def _build_weights(table: JobTable, group: str) -> KeyGroupWeights:
         source = next(source for source in table.sources if source.name == group)
         partition_shares = KeyDistribution(source.key_count, source.partitions, source.zipf_exponent).partition_shares
         return KeyGroupWeights(sum_by_index(np.arange(source.partitions) % count, partition_shares, count), 0)
-    if not keyed or _follows_window(table, keyed[0].name):
+    is_combined = keyed and any(each.combine and each.name == keyed[0].name for each in table.operators)
+    if not keyed or is_combined or _follows_window(table, keyed[0].name):
         return KeyGroupWeights(np.full(count, 1 / count), None, is_round_robin=not keyed)
     bin_shares, bin_sizes = get_key_profile(table, keyed[0].name)
     keys = np.arange(min(HASHED_KEY_COUNT, round(bin_sizes.sum())))

@@ -70,7 +70,7 @@ class OperatorCost:
         if self._has_cost and (time_s := self._clock.get_time_s()) < self._clock.parameters.duration_s:
             factor = get_context().parallelism[self._table.name] ** self._table.cost_exponent
             cost_s = float(self._job.get_costs_us(self._table.name, time_s)) * factor / 1e6
-            if self._job.table.per_record:
+            if self._job.table.per_record or self._table.combine:
                 self._quantum_record_count = int(
                     COST_QUANTUM_S / max(cost_s, COST_QUANTUM_S / MAX_QUANTUM_RECORD_COUNT)
                 )

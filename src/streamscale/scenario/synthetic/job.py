@@ -4,6 +4,7 @@ from streamscale.api.context import get_context
 from streamscale.api.job import Bounds, Job, Stream
 from streamscale.scenario.format import OperatorTable, VertexTable
 from streamscale.scenario.synthetic.clock import RunClock
+from streamscale.scenario.synthetic.combined_window import CombinedWindow
 from streamscale.scenario.synthetic.definition import DEFINITION_PARAMETER, decode_definition
 from streamscale.scenario.synthetic.metrics import MetricsFilter
 from streamscale.scenario.synthetic.operators import SyntheticOperator
@@ -24,7 +25,13 @@ def build_submitted_job() -> Job:
         source = SyntheticSource(traffic, clock, get_padding_word_count(scenario_job), is_per_record)
         streams[name] = job.source(name, source, **_get_bounds(traffic.table))
     for name, table in scenario_job.operators.items():
-        _add_operator(streams, table, SyntheticOperator(scenario_job, name, clock), is_per_record)
+        if not table.combine:
+            _add_operator(streams, table, SyntheticOperator(scenario_job, name, clock), is_per_record)
+        elif table.kind == "window":
+            combiner = SyntheticOperator(scenario_job, table.inputs[0].upstream, clock)
+            stream = _merge_inputs(streams, combiner.logic.table, combiner)
+            window = CombinedWindow(combiner, SyntheticOperator(scenario_job, name, clock))
+            streams[name] = window.add_operators(stream, _get_bounds(table))
     return job
 
 

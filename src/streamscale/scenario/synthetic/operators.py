@@ -70,8 +70,11 @@ class SyntheticOperator:
         state["total"] = totals
 
     def get_window_results(self, state: BatchState, ends_ms: Array) -> dict[str, Array]:
-        ids = self.logic.get_window_result_ids(state.keys, ends_ms)
-        return build_columns(ids, state["total"], self._padding_word_count, self._is_per_record)
+        return self.build_result_columns(state.keys, ends_ms, state["total"])
+
+    def build_result_columns(self, keys: Array, ends_ms: Array, totals: Hashes) -> dict[str, Array]:
+        ids = self.logic.get_window_result_ids(keys, ends_ms)
+        return build_columns(ids, totals, self._padding_word_count, self._is_per_record)
 
     def write_batch(self, batch: Batch) -> Batch:
         self.cost.spend_time(len(batch))

@@ -13,7 +13,7 @@ import numpy as np
 from streamscale.api.job import Bounds, Stream
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import open_state
-from streamscale.engine.operators.key_calls import KeyContext
+from streamscale.engine.operators.key_states import KeyContext
 from streamscale.engine.operators.value_codec import VALUE_COLUMN, ValueCodec
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys

@@ -123,6 +123,8 @@ class LongEpochSchedule:
         has_changes = has_input or has_fired or total.segments or total.outputs or total.partition_states
         if epoch.start.is_checkpoint and not has_changes and total.unread_since_s is None and due_ms > latest_ms:
             due_in_s = (due_ms - latest_ms) / 1000 - MAX_PERIOD_S if follows_clock else math.inf
+            if total.processing_due_ms:
+                due_in_s = min(due_in_s, (min(total.processing_due_ms) - epoch.start.coordinator_time_ms) / 1000)
             self._may_poll_until_s = epoch.started_at_s + min(MAX_POLLING_S, due_in_s)
 
 
