@@ -158,7 +158,7 @@ class ShiftModel:
         work_s /= self._speeds[starts_s.astype(int) % len(self._speeds), nodes]
         free_at_s[:] = starts_s + work_s
         for index, (busy_s, count, sent) in enumerate(zip(work_s, record_counts, sent_counts, strict=True)):
-            sample = WorkSample(1, group, index, busy_s, count, *[sent * KEY_GROUP_TRANSFER_S / 2, sent / 2] * 2)
+            sample = WorkSample(1, group, index, busy_s, count, 0, *[sent * KEY_GROUP_TRANSFER_S / 2, sent / 2] * 2)
             heapq.heappush(self._samples, (free_at_s[index] + REPORT_S, encode_sample(sample)))
         return work_s
 

@@ -16,6 +16,7 @@ class WorkSample(NamedTuple):
     worker_index: int  # see graph/shifts.py
     busy_s: float  # wall-clock time, so it includes what the host and other threads took
     record_count: float  # summed over the group's operators
+    read_wait_s: float  # idle with input, for borrowed values
     # The time for sending or receiving loans, and their key groups. Likewise for returns.
     loan_s: float
     loan_count: float
@@ -23,7 +24,7 @@ class WorkSample(NamedTuple):
     return_count: float
 
 
-_FORMAT = "IHHffffff"
+_FORMAT = "IHHfffffff"
 _PACKER = struct.Struct(f"<{_FORMAT}")
 _DTYPE = np.dtype([(name, f"<{code}") for name, code in zip(WorkSample._fields, _FORMAT, strict=True)])
 

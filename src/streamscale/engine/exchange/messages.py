@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from streamscale.buffers import Buffer
-from streamscale.engine.state.loans import Loan
+from streamscale.engine.state.loans import Loan, Return
 from streamscale.graph.watermark import Watermark
 from streamscale.records.batch import Batch, ColumnLoader
 from streamscale.records.encoding import (
@@ -94,8 +94,9 @@ class Transfer(_Message):
 
     sender: str  # its address
     in_band_watermark: Watermark
-    chunks: list[bytes] = []  # the changes to returned key groups, or a source's partitions
+    chunks: list[bytes] = []  # a source's partitions
     loan: Loan | None = None
+    returned: Return | None = None
 
 
 class StateCopy(_Message):

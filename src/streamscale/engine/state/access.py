@@ -60,9 +60,12 @@ class StateAccess:
         """An upper bound of the bytes that one key has outside its row."""
         return sum([value_log.max_value_bytes for value_log in self._table.value_logs.values()])
 
+    def has_borrowed_values(self) -> bool:
+        return any(each.has_been_read and each.count_borrowed_bytes() for each in self._table.value_logs.values())
+
     def has_remote_values(self) -> bool:
         """Return whether values of the columns that the operator reads are at a lender, or not yet restored."""
-        if any(each.has_been_read and each.count_borrowed_bytes() for each in self._table.value_logs.values()):
+        if self.has_borrowed_values():
             return True
         if not self._is_downloading:
             return False

@@ -9,7 +9,8 @@ import numpy as np
 from streamscale.checkpoint.references import ObjectRange, SegmentInfo, SegmentRef
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.compaction import CompactionPlanner
-from streamscale.engine.state.exports import build_compaction_export, build_delta_export, copy_rows
+from streamscale.engine.state.exports import Epochs, build_compaction_export, build_delta_export, copy_rows
+from streamscale.engine.state.lent_values import LenderError
 from streamscale.engine.state.segments import SegmentDraft, ValueReader, encode_segment
 from streamscale.engine.state.table import RowTable
 from streamscale.engine.state.undo import ChangedRows
@@ -53,13 +54,19 @@ class CheckpointWriter:
         owned: KeyGroupMask,
         allow_new_bases: bool,
         upload: Upload,
+        min_since_epochs: Epochs,
     ) -> Iterator[WrittenSegment]:
-        """Yield the segments of the checkpoint at epoch."""
+        """Yield the segments of the checkpoint at epoch. min_since_epochs limits the compaction of each key group."""
         delta_key_groups = np.ones_like(owned)
         if self._compaction is not None:
             yield from self._finish_compaction(self._compaction, epoch)
         may_compact = self._compaction is None and len(changes.rows) > 0
-        if may_compact and (compaction := self.planner.plan_compaction(owned, len(changes.rows), allow_new_bases)):
+        unrestricted = owned & (min_since_epochs == 0)
+        if may_compact and (
+            compaction := self.planner.plan_compaction(unrestricted, len(changes.rows), allow_new_bases)
+        ):
+            restricted = owned & ~unrestricted & (min_since_epochs <= compaction.since_epoch)
+            compaction = compaction._replace(key_groups=compaction.key_groups | restricted)
             export = build_compaction_export(self._table, epoch, compaction, self.planner.base_epochs)
             drafts = list(copy_rows(self._table, export))
             size_bytes = len(export.rows) * self.planner.row_bytes + sum(draft.value_bytes for draft in drafts)
@@ -74,6 +81,12 @@ class CheckpointWriter:
                 yield from self._encode_drafts(iter(drafts), epoch, is_delta=False)
         if len(changes.rows) and (delta := build_delta_export(changes, delta_key_groups, since_epoch, epoch)):
             yield from self._encode_drafts(copy_rows(self._table, delta), epoch, is_delta=True)
+
+    def get_pending_epochs(self) -> Epochs:
+        """Return, by key group, the last checkpoint that may list a compaction which is being uploaded, or 0."""
+        if self._compaction is None:
+            return np.zeros(self._table.layout.key_group_count, np.int64)
+        return self._compaction.key_groups * self._compaction.last_epoch
 
     def release_key_groups(self, key_groups: KeyGroupMask) -> None:
         """Abandon a compaction of key groups that are handed over: only their owner may add segments."""
@@ -100,7 +113,10 @@ class CheckpointWriter:
     def _finish_compaction(self, compaction: _BackgroundCompaction, epoch: int) -> list[WrittenSegment]:
         if not compaction.segments.done():
             return []
-        self._compaction, segments = None, compaction.segments.result()
+        self._compaction = None
+        if isinstance(compaction.segments.exception(), LenderError):
+            return []  # The loan of a key group whose values it needed may have ended.
+        segments = compaction.segments.result()
         if epoch > compaction.last_epoch:
             self._upload_epoch_count *= 2
             return []

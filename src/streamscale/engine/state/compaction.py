@@ -11,7 +11,7 @@ from random import Random
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from streamscale.checkpoint.catalog import SegmentCatalog
 from streamscale.checkpoint.references import SegmentRef
@@ -120,6 +120,11 @@ class CompactionPlanner:
     def record_return(self, chunk: SegmentRef, key_groups: KeyGroupMask) -> None:
         """Like record_handover. Returns are frequent, so they share one rewrite, which delays no checkpoint."""
         self._handovers.append((chunk, key_groups.copy()))
+
+    def set_chain_epochs(self, key_groups: KeyGroupMask, base_epochs: ArrayLike, purged_epochs: ArrayLike) -> None:
+        """Adopt what the previous holder of key_groups knew. Bases that were written here before no longer count."""
+        self.retain_key_groups(~key_groups)
+        self.base_epochs[key_groups], self.purged_epochs[key_groups] = base_epochs, purged_epochs
 
     def retain_key_groups(self, key_groups: KeyGroupMask) -> None:
         """Forget all other key groups."""

@@ -5,15 +5,13 @@ it first needs it, and writes the key group's segments. It returns only what it 
 is in the undo log, so a rollback to a checkpoint also returns to the loans of that checkpoint.
 """
 
-from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.checkpoint.references import SegmentRef
-from streamscale.engine.state.checkpoints import create_local_reference
+from streamscale.engine.state.checkpoints import CheckpointWriter, create_local_reference
 from streamscale.engine.state.exports import Epochs, Export, copy_rows
 from streamscale.engine.state.index import NO_ROW
 from streamscale.engine.state.layout import OFFSET_MASK, TOMBSTONE, Rows
@@ -26,7 +24,7 @@ from streamscale.engine.state.undo import UndoLog
 from streamscale.graph.assignment import KeyGroupMask
 
 # A borrower keeps a returned key group for this many commits, so that another loan finds most of its values.
-RETAINED_COMMIT_COUNT = 200
+RETAINED_COMMIT_COUNT = 3600
 _NONE = 0  # as an epoch
 
 
@@ -34,10 +32,16 @@ class Loan(msgspec.Struct, array_like=True):
     """Little-endian arrays. The location of a value in a file is the lender's row, after file ID 1."""
 
     key_groups: bytes  # uint16
-    base_epochs: bytes  # int64, of each key group
+    # int64, with a row for each of CompactionPlanner.base_epochs and purged_epochs, and for the restriction's end.
+    epochs: bytes
     records: bytes
-    # The lender still downloads these key groups, so their segments must not be superseded.
-    is_restoring: bool
+
+
+class Return(msgspec.Struct, array_like=True):
+    """Segments with the borrower's changes. One since epoch 0 has all rows, because tombstones were purged."""
+
+    chunks: list[bytes]
+    restricted_until_epoch: int
 
 
 class _Undo(NamedTuple):
@@ -52,7 +56,10 @@ class LoanBook:
         # By key group: the checkpoint after which it was lent or borrowed, or 0. A lender's copy is as of that epoch.
         self.lent_epochs: Epochs = np.zeros(count, np.int64)
         self.borrowed_epochs: Epochs = np.zeros(count, np.int64)
-        self.is_compactable: KeyGroupMask = np.ones(count, bool)
+        self._transfer_epochs: Epochs = np.zeros(count, np.int64)  # the checkpoint after which it last arrived
+        # Until this epoch, a compaction may supersede only segments after the transfer. The sender still uploads a
+        # compaction of earlier ones, or downloads from them.
+        self._restricted_until_epochs: Epochs = np.zeros(count, np.int64)
         self._operator = operator
         self._table = table
         self._undo_log = undo_log
@@ -66,7 +73,16 @@ class LoanBook:
         """Return the key groups of other workers that the table has because of a loan."""
         return (self.borrowed_epochs | self._returned_epochs).astype(bool)
 
-    def lend_key_groups(self, key_groups: KeyGroupMask, base_epochs: Epochs) -> Loan:
+    def get_min_since_epochs(self, epoch: int) -> Epochs:
+        """Return the earliest since_epoch that a compaction of each key group may have in the checkpoint at epoch."""
+        return self._transfer_epochs * (self._restricted_until_epochs >= epoch)
+
+    def get_purgeable_key_groups(self, committed_epoch: int) -> KeyGroupMask:
+        """The undo log refers to the rows of a transfer until its commit."""
+        is_purgeable: KeyGroupMask = (self._transfer_epochs < committed_epoch) & (self._returned_epochs == _NONE)
+        return is_purgeable
+
+    def lend_key_groups(self, key_groups: KeyGroupMask, writer: CheckpointWriter) -> Loan:
         """The loan includes the tombstones, since the borrower's merged deltas need them."""
         rows = self._table.select_rows(key_groups)
         records = self._table.get_records(rows)
@@ -76,14 +92,15 @@ class LoanBook:
             value_log.lent.add_rows(rows[is_in_file], records["key_group"][is_in_file], references[is_in_file])
             np.copyto(references["location"], rows + (OFFSET_MASK + 1), where=is_in_file)
         self._set_lent_epochs(key_groups, self._undo_log.checkpoint_epoch)
+        until_epochs = np.maximum(writer.get_pending_epochs(), self._restricted_until_epochs)
+        if self._table.count_remote_bytes():
+            until_epochs[:] = np.iinfo(np.int64).max
+        epochs = [each[key_groups] for each in (writer.planner.base_epochs, writer.planner.purged_epochs, until_epochs)]
         return Loan(
-            np.flatnonzero(key_groups).astype("<u2").tobytes(),
-            base_epochs[key_groups].astype("<i8").tobytes(),
-            records.tobytes(),
-            self._table.count_remote_bytes() > 0,
+            np.flatnonzero(key_groups).astype("<u2").tobytes(), np.array(epochs, "<i8").tobytes(), records.tobytes()
         )
 
-    def borrow_key_groups(self, loan: Loan, lender: Lender) -> KeyGroupMask:
+    def borrow_key_groups(self, loan: Loan, lender: Lender, writer: CheckpointWriter) -> KeyGroupMask:
         table, key_groups = self._table, np.zeros(len(self.lent_epochs), bool)
         key_groups[np.frombuffer(loan.key_groups, "<u2")] = True
         records = np.frombuffer(loan.records, table.layout.dtype).copy()
@@ -97,32 +114,36 @@ class LoanBook:
         if len(outdated_rows):
             self._undo_log.record_transfer(outdated_rows, table.get_records(outdated_rows))
             table.replace_records(rows[~is_new], records.compress(~is_new), previous.compress(~is_new))
-            # The lender has purged their tombstones. No segment may hold them, so they get the earliest epoch.
-            deleted = table.get_records(deleted_rows := np.setdiff1d(outdated_rows, rows, assume_unique=True))
-            table.reset_rows(deleted_rows, deleted["hash"], deleted["tag"], 1, TOMBSTONE)
+            self._delete_purged_rows(np.setdiff1d(outdated_rows, rows, assume_unique=True))
         if is_new.any():
             self._undo_log.record_transfer(table.insert_records(records.compress(is_new)), None)
         self.borrowed_epochs[key_groups], self._returned_epochs[key_groups] = self._undo_log.checkpoint_epoch, _NONE
-        self.is_compactable[key_groups] = not loan.is_restoring
+        base_epochs, purged_epochs, until_epochs = np.frombuffer(loan.epochs, "<i8").reshape(3, -1)
+        writer.planner.set_chain_epochs(key_groups, base_epochs, purged_epochs)
+        self._record_arrival(key_groups, until_epochs)
         return key_groups
 
-    def return_key_groups(self, key_groups: KeyGroupMask) -> list[bytes]:
-        """Return segments with the changes since each key group was borrowed."""
+    def return_key_groups(self, key_groups: KeyGroupMask, writer: CheckpointWriter) -> Return:
         table, epoch, since_epochs = self._table, self._undo_log.checkpoint_epoch, self.borrowed_epochs.copy()
-        since_epoch = int(since_epochs[key_groups].min())
-        rows = table.select_rows(key_groups, since_epoch)
-        row_key_groups = table.read_field("key_group", rows)
-        is_changed = table.read_field("epoch", rows) > since_epochs[row_key_groups]
-        export = Export(since_epoch, epoch, key_groups, rows[is_changed], row_key_groups[is_changed], since_epochs)
-        readers = table.create_value_readers()
+        purged_epochs = writer.planner.purged_epochs
+        is_whole, exports = key_groups & (purged_epochs > since_epochs), []
+        for base_epoch in np.unique(purged_epochs[is_whole]).tolist():
+            rows = table.select_rows(mask := is_whole & (purged_epochs == base_epoch))
+            exports.append(Export(0, base_epoch, mask, rows, table.read_field("key_group", rows), since_epochs))
+        if (mask := key_groups & ~is_whole).any():
+            rows = table.select_rows(mask, since_epoch := int(since_epochs[mask].min()))
+            rows = rows[table.read_field("epoch", rows) > since_epochs[table.read_field("key_group", rows)]]
+            exports.append(Export(since_epoch, epoch, mask, rows, table.read_field("key_group", rows), since_epochs))
         self.borrowed_epochs[key_groups], self._returned_epochs[key_groups] = _NONE, epoch
-        self.is_compactable[key_groups], self._retained_commit_counts[key_groups] = True, 0
-        return [encode_segment(self._operator, table.layout, draft, readers)[1] for draft in copy_rows(table, export)]
+        self._retained_commit_counts[key_groups] = 0
+        readers, drafts = table.create_value_readers(), (draft for each in exports for draft in copy_rows(table, each))
+        chunks = [encode_segment(self._operator, table.layout, draft, readers)[1] for draft in drafts]
+        return Return(chunks, int(writer.get_pending_epochs()[key_groups].max()))
 
-    def accept_return(self, chunks: list[bytes]) -> Iterator[tuple[SegmentRef, KeyGroupMask]]:
-        """Apply the result of return_key_groups, and yield each segment with its key groups."""
-        table = self._table
-        for chunk in chunks:
+    def accept_return(self, returned: Return, writer: CheckpointWriter) -> KeyGroupMask:
+        table, is_returned = self._table, np.zeros(len(self.lent_epochs), bool)
+        is_whole, listed_rows = is_returned.copy(), []
+        for chunk in returned.chunks:
             source = create_memory_source("a returned key group", chunk)
             info = decode_info(self._operator, chunk, table.layout, source.description)
             key_groups = np.zeros(len(self.lent_epochs), bool)
@@ -136,9 +157,23 @@ class LoanBook:
             self._undo_log.record_transfer(rows[~is_new], previous.compress(~is_new))
             for _ in self._loader.apply_rows(content, is_stored=False):
                 pass
-            self._undo_log.record_transfer(table.index.find_rows(hashes[is_new], tags[is_new])[0], None)
-            self._set_lent_epochs(key_groups, _NONE)
-            yield create_local_reference(info, chunk), key_groups
+            rows[is_new] = table.index.find_rows(hashes[is_new], tags[is_new])[0]
+            self._undo_log.record_transfer(rows[is_new], None)
+            is_returned |= key_groups
+            if info.since_epoch:
+                writer.planner.record_return(create_local_reference(info, chunk), key_groups)
+            else:
+                writer.planner.set_chain_epochs(key_groups, info.epoch, info.epoch)
+                is_whole |= key_groups
+                listed_rows.append(rows)
+        if listed_rows:
+            deleted_rows = np.setdiff1d(table.select_rows(is_whole), np.concatenate(listed_rows))
+            self._undo_log.record_transfer(deleted_rows, table.get_records(deleted_rows))
+            self._delete_purged_rows(deleted_rows)
+        self._set_lent_epochs(is_returned, _NONE)
+        until_epochs = self._restricted_until_epochs[is_returned].clip(min=returned.restricted_until_epoch)
+        self._record_arrival(is_returned, until_epochs)
+        return is_returned
 
     def commit(self, epoch: int, may_retain: bool) -> KeyGroupMask | None:
         """Return the outdated copies that must be dropped now. The undo log no longer refers to them."""
@@ -166,7 +201,9 @@ class LoanBook:
             elif each.epoch > known_epoch:
                 is_uncertain[each.key_groups] = True
         lent_epochs, everything = self.lent_epochs.copy(), np.ones_like(is_uncertain)
-        self._uncommitted, self.lent_epochs[:], self.borrowed_epochs[:], self.is_compactable[:] = [], _NONE, _NONE, True
+        self._uncommitted = []
+        for epochs in (self.lent_epochs, self.borrowed_epochs, self._transfer_epochs, self._restricted_until_epochs):
+            epochs[:] = _NONE
         self.forget_copies(everything)
         for value_log in self._table.value_logs.values():
             value_log.lent.remove_key_groups(everything)
@@ -175,6 +212,15 @@ class LoanBook:
     def read_lent_values(self, field_name: str, rows: Rows) -> list[bytes]:
         """Any thread may call it."""
         return self._table.value_logs[field_name].lent.read_values(rows)
+
+    def _record_arrival(self, key_groups: KeyGroupMask, restricted_until_epochs: Epochs) -> None:
+        self._transfer_epochs[key_groups] = self._undo_log.checkpoint_epoch
+        self._restricted_until_epochs[key_groups] = restricted_until_epochs
+
+    def _delete_purged_rows(self, rows: Rows) -> None:
+        """The sender has purged their tombstones. No segment may hold them, so they get the earliest epoch."""
+        records = self._table.get_records(rows)
+        self._table.reset_rows(rows, records["hash"], records["tag"], 1, TOMBSTONE)
 
     def _set_lent_epochs(self, key_groups: KeyGroupMask, epoch: int) -> None:
         indexes = np.flatnonzero(key_groups)

@@ -18,7 +18,7 @@ from streamscale.engine.state.exports import copy_rows, plan_handover_exports
 from streamscale.engine.state.layout import RowLayout, Rows
 from streamscale.engine.state.lent_values import Lender
 from streamscale.engine.state.loading import LoadTask, SegmentLoader, Task
-from streamscale.engine.state.loans import Loan, LoanBook
+from streamscale.engine.state.loans import Loan, LoanBook, Return
 from streamscale.engine.state.segments import decode_info, encode_segment, read_rows
 from streamscale.engine.state.sources import create_memory_source
 from streamscale.engine.state.table import RowTable
@@ -72,10 +72,14 @@ class StateStore(StateAccess):
         since_epoch = self._undo_log.checkpoint_epoch
         changes = self._undo_log.close_interval(self._epoch)
         if allow_new_bases and self._writer.planner.advance_purged_epochs(self._committed_epoch):
-            # A lender needs all tombstones of the loan.
-            self._table.purge_tombstones(self._writer.planner.purged_epochs * ~self._loans.get_foreign_key_groups())
-        compactable = self._owned & self._loans.is_compactable
-        return self._writer.write_checkpoint(since_epoch, self._epoch, changes, compactable, allow_new_bases, upload)
+            is_purgeable = self._loans.get_purgeable_key_groups(self._committed_epoch)
+            self._table.purge_tombstones(self._writer.planner.purged_epochs * is_purgeable)
+        if not allow_new_bases:  # A rescale's new owner would not know that a former holder still uploads a compaction.
+            self._writer.release_key_groups(~self._owned)
+        min_since_epochs = self._loans.get_min_since_epochs(self._epoch)
+        return self._writer.write_checkpoint(
+            since_epoch, self._epoch, changes, self._owned, allow_new_bases, upload, min_since_epochs
+        )
 
     def commit(self, epoch: int) -> None:
         self._committed_epoch = max(self._committed_epoch, epoch)
@@ -208,25 +212,21 @@ class StateStore(StateAccess):
     def lend_key_groups(self, key_groups: KeyGroupMask) -> Loan:
         """This and the next three methods must directly follow a checkpoint."""
         self._release_for_loan(key_groups)
-        return self._loans.lend_key_groups(key_groups, self._writer.planner.base_epochs)
+        return self._loans.lend_key_groups(key_groups, self._writer)
 
     def borrow_key_groups(self, loan: Loan, lender: Lender) -> None:
         """No prefetch may include the key groups of loan."""
         self._steps.finish_restore()
         while self._drop_tasks:
             self._steps.run_task(self._drop_tasks.pop(0))
-        key_groups = self._loans.borrow_key_groups(loan, lender)
-        self._writer.planner.base_epochs[key_groups] = np.frombuffer(loan.base_epochs, "<i8")
-        self._owned |= key_groups
+        self._owned |= self._loans.borrow_key_groups(loan, lender, self._writer)
 
-    def return_key_groups(self, key_groups: KeyGroupMask) -> list[bytes]:
+    def return_key_groups(self, key_groups: KeyGroupMask) -> Return:
         self._release_for_loan(key_groups)
-        return self._loans.return_key_groups(key_groups)
+        return self._loans.return_key_groups(key_groups, self._writer)
 
-    def accept_return(self, chunks: list[bytes]) -> None:
-        for chunk, key_groups in self._loans.accept_return(chunks):
-            self._writer.planner.record_return(chunk, key_groups)
-            self._owned |= key_groups
+    def accept_return(self, returned: Return) -> None:
+        self._owned |= self._loans.accept_return(returned, self._writer)
 
     def read_lent_values(self, field_name: str, rows: Rows) -> list[bytes]:
         """Any thread may call it."""
@@ -240,7 +240,6 @@ class StateStore(StateAccess):
 
     def _release_for_loan(self, key_groups: KeyGroupMask) -> None:
         self._steps.finish_restore()
-        self._writer.release_key_groups(key_groups)
         self._owned &= ~key_groups
 
     def _queue_drop(self, key_groups: KeyGroupMask) -> None:

@@ -229,6 +229,7 @@ class Attempt:
         background_due_s = self._run_background_work()
         start_s = time.monotonic()
         processed_at_s, self._processed_at_s = self._processed_at_s, None
+        self._sampler.end_wait(start_s)
         if start_s < self._timer.resume_at_s:
             return min(background_due_s, self._timer.resume_at_s)
         if not self._environment.setups.are_finished(self.plan.operators):
@@ -237,6 +238,7 @@ class Attempt:
         if start_s >= self._publisher.due_time_s:
             self._publish_next(start_s)
         elif (task := self.tasks.pop_ready(start_s, blocked_indexes)) is None:
+            self._start_wait(blocked_indexes, start_s)
             return min(background_due_s, self._publisher.due_time_s)
         elif isinstance(task, SendTransfersTask):
             self._shifter.send_transfers(task)
@@ -352,6 +354,11 @@ class Attempt:
             epoch.done.checkpoint_s += sum(self._publishing_s.values())
             self._publishing_s.clear()
             self._executor.finish_epoch(epoch)
+
+    def _start_wait(self, blocked_indexes: list[int], now_s: float) -> None:
+        for index in blocked_indexes:
+            if index in self.plan.operators and self._environment.stores[index].has_borrowed_values():
+                self._sampler.start_wait(self.plan.operators[index].group, now_s)
 
     def _sample_task(self, sampler: WorkSampler, group: str, record_count: int) -> None:
         """A wait for the slot budget is part of the task that has just ended, and one for a restore is not."""

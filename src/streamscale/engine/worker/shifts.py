@@ -47,7 +47,7 @@ class Shifter:
             if index in self._readers:
                 transfer.chunks = self._readers[index].export_handover(key_groups)
             elif store and returned.any():
-                transfer.chunks = store.return_key_groups(returned)
+                transfer.returned = store.return_key_groups(returned)
             returned_at_s = time.monotonic()
             if store and lent.any():
                 transfer.loan = store.lend_key_groups(lent)
@@ -66,8 +66,8 @@ class Shifter:
             self._in_band.accept_handover(index, transfer.in_band_watermark)
             if index in self._readers:
                 self._readers[index].accept_handover(transfer.chunks)
-            elif store:
-                store.accept_return(transfer.chunks)
+            elif store and transfer.returned:
+                store.accept_return(transfer.returned)
             returned_at_s = time.monotonic()
             if store and transfer.loan:
                 read_values = partial(environment.read_borrowed_values, command.attempt, transfer.sender, index)

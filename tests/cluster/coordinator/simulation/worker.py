@@ -319,7 +319,7 @@ class ModelWorker:
             if self._slot in slots:
                 count = partition_count if group == "events" else key_group_count
                 identity = start.generation, group_index, index_workers(slots)[self._slot]
-                yield encode_sample(WorkSample(*identity, count * work_s, count, 0, 0, 0, 0))
+                yield encode_sample(WorkSample(*identity, count * work_s, count, 0, 0, 0, 0, 0))
 
     def _publish_part(self, part):
         data, epoch = self._data, part.info.epoch

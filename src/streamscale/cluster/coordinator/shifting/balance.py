@@ -29,7 +29,7 @@ _RECALL_MARGIN = 0.1
 _MIN_KEPT_FRACTION = 0.2
 _MAX_PARTNER_COUNT = 4  # of one worker in one shift
 # In load. A former borrower has a connection to the lender, and many of its values.
-_FORMER_BORROWER_BONUS = 0.05
+_FORMER_BORROWER_BONUS = 0.15
 
 
 class GroupLoans:
@@ -69,6 +69,7 @@ class WorkerLimits:
     worst_loads: Floats  # by the higher of its recent and its lasting cost, which decides what it can take
     transfer_budgets_s: Floats  # for this shift
     free_bytes: Floats  # for borrowed state
+    max_cold_bytes: Floats  # for this shift: of the key groups that it has not borrowed last time
 
 
 class GroupCosts(NamedTuple):
@@ -139,7 +140,10 @@ class GroupBalancer:
             if excess * self._costs.recent_loads[worker] < _MIN_EXCESS / 2 or scores[borrower] == np.inf:
                 break
             candidates = kept[(self._holders[kept] == worker) & (loans.excluded_borrowers[kept] != borrower)]
-            candidates = candidates[np.argsort(loans.last_borrowers[candidates] != borrower, kind="stable")]
+            # First those whose values the borrower has, and last those whose values another has.
+            last_borrowers = loans.last_borrowers[candidates]
+            ranks = np.where(last_borrowers == borrower, 0, np.where(last_borrowers == worker, 1, 2))
+            candidates = candidates[ranks.argsort(kind="stable")]
             excess -= self._move_key_groups(worker, borrower, candidates, min(excess, self._get_room(borrower)))
 
     def _recall_loans(self, owner: int) -> None:
@@ -175,10 +179,14 @@ class GroupBalancer:
         is_moved = loans.fractions[candidates].cumsum() <= max_fraction
         if not is_return:
             is_moved &= loans.state_bytes[candidates].cumsum() <= max(0.0, limits.free_bytes[receiver])
+            cold_bytes = loans.state_bytes[candidates] * (loans.last_borrowers[candidates] != receiver)
+            # The first is exempt, or a large key group could never move.
+            is_moved &= (cold_bytes == 0) | (cold_bytes.cumsum() - cold_bytes < limits.max_cold_bytes[receiver])
         moved = candidates[is_moved][: max(1, int(budget_s / transfer_s))]
         self._holders[moved], fraction = receiver, float(loans.fractions[moved].sum())
         if not is_return:
             limits.free_bytes[receiver] -= loans.state_bytes[moved].sum()
+            limits.max_cold_bytes[receiver] -= loans.state_bytes[moved[loans.last_borrowers[moved] != receiver]].sum()
         for worker, sign in (sender, -1), (receiver, 1):
             limits.loads[worker] += sign * fraction * costs.recent_loads[worker]
             limits.worst_loads[worker] += sign * fraction * costs.worst_loads[worker]

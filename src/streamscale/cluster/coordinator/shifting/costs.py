@@ -42,7 +42,7 @@ class WorkerCosts:
         self._observed_s = np.zeros_like(_HORIZONS_S)
         self._busy_s, self._record_counts = np.zeros((2, len(_HORIZONS_S), len(self.member_slots)))
         self._group_counts = np.zeros((len(_HORIZONS_S), len(members)))  # with those of earlier generations
-        self._member_transfer_s = np.zeros(len(self.member_slots))
+        self._member_transfer_s, self._read_wait_s = np.zeros((2, len(self.member_slots)))
         # Decayed sums by group, with a row for loans and one for returns.
         self._transfer_s, self._transfer_counts = np.zeros((2, 2, len(members)))
 
@@ -83,6 +83,7 @@ class WorkerCosts:
         self._observed_s = self._observed_s * decays + elapsed_s
         self._busy_s = self._busy_s * decays + sum_by_member(samples["busy_s"])
         self._record_counts = self._record_counts * decays + sum_by_member(samples["record_count"])
+        self._read_wait_s = self._read_wait_s * decays[_RECENT] + sum_by_member(samples["read_wait_s"])
         self._member_transfer_s *= decays[_RECENT]
         self._member_transfer_s += sum_by_member(samples["loan_s"] + samples["return_s"])
         for sums, names in (
@@ -99,6 +100,11 @@ class WorkerCosts:
     def get_transfer_fractions(self) -> Floats:
         """Return, by slot, the recent fraction of its time that loans and returns took."""
         fractions: Floats = np.bincount(self.member_slots, self._member_transfer_s) / _HORIZONS_S[_RECENT, 0]
+        return fractions
+
+    def get_read_wait_fractions(self) -> Floats:
+        """Return, by slot, the recent fraction of its time in which it had input, but lacked borrowed values."""
+        fractions: Floats = np.bincount(self.member_slots, self._read_wait_s) / _HORIZONS_S[_RECENT, 0]
         return fractions
 
     def estimate_transfer_s(self, group_index: int, is_return: bool, default_s: float) -> float:

@@ -33,6 +33,10 @@ _MAX_TRANSFER_FRACTION = 0.1
 _DEFAULT_TRANSFER_BYTES_PER_S = 100e6
 # Of a node's unreserved disk, for all values of the key groups that this job's workers borrow there.
 _FREE_DISK_FRACTION = 0.5
+# A borrower reads the values of a new loan over the network. It takes this much more state in a shift, or less the
+# more of its time it already waits for such reads.
+_COLD_BYTES_PER_SHIFT = 32 << 20
+_MAX_READ_WAIT_FRACTION = 0.2
 _LOG_INTERVAL_S = 10.0
 _NO_WORKER = np.iinfo(np.uint16).max
 
@@ -138,11 +142,13 @@ class ShiftPlanner:
 
     def _log_moves(self, now_s: float) -> None:
         costs, loads = self._costs, self._sum_by_slot(self._costs.estimate_group_loads()[0])
+        waits = costs.get_read_wait_fractions()
         self._context.log_message(
             f"shifts moved {self._unlogged_move_count} key groups, and {self.count_lent_key_groups()} are lent; "
             f"the median load is {np.median(loads):.2f}, and the highest {loads.max():.2f} on node "
             f"{costs.slots[int(loads.argmax())].node_id}; "
-            f"transfers take up to {costs.get_transfer_fractions().max():.1%}"
+            f"transfers take up to {costs.get_transfer_fractions().max():.1%}, and waits for values "
+            f"{waits.mean():.1%} on average and up to {waits.max():.0%}"
         )
         self._unlogged_move_count, self._log_due_s = 0, now_s + _LOG_INTERVAL_S
 
@@ -198,9 +204,11 @@ class ShiftPlanner:
         costs, targets = self._costs, {}
         recent_loads, worst_loads = self._estimate_group_loads()
         budgets_s = _TRANSFER_BUDGET_S * (costs.get_transfer_fractions() < _MAX_TRANSFER_FRACTION)
-        by_slot = np.stack(
-            [self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads), budgets_s, self._get_free_bytes()]
-        )
+        wait_fractions = costs.get_read_wait_fractions()
+        cold_bytes = _COLD_BYTES_PER_SHIFT * (1 - wait_fractions / _MAX_READ_WAIT_FRACTION)
+        # A wait for reads ends as the values arrive, so it delays further loans, but is no reason to undo one.
+        loads = self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads) + wait_fractions
+        by_slot = np.stack([*loads, budgets_s, self._get_free_bytes(), cold_bytes])
         for index, (group, loans) in enumerate(self._loans.items()):
             if loans.worker_count == 1 or group in excluded_groups:
                 continue
