@@ -11,7 +11,6 @@ import msgspec
 
 from streamscale.graph.assignment import Placement, Slot, has_repeated_slot
 from streamscale.scheduler.demand import (
-    WORKER_MEMORY_BYTES,
     Footprint,
     JobDemand,
     NodeResources,
@@ -341,11 +340,11 @@ class _Search:
 
     def _get_free_resources(self, node: LedgerNode) -> NodeResources:
         resident = self._resident.get(node.node_id) or Footprint()
-        free_worker_count = node.count_free_workers(get_worker_memory_bytes(self._demand))
+        worker_bytes = get_worker_memory_bytes(self._demand)
         return NodeResources(
             node.capacity.slot_count,
             node.final_free_slots,
-            (free_worker_count - resident.worker_count) * WORKER_MEMORY_BYTES,
+            (node.count_free_workers(worker_bytes) - resident.worker_count) * worker_bytes,
             node.free_bytes - resident.state_bytes,
             self._get_speed(node),
         )

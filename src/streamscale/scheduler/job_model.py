@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from streamscale.graph.assignment import Slot, get_slot_shares
-from streamscale.scheduler.demand import WORKER_MEMORY_BYTES, JobDemand, NodeResources, WeightedPlacement
+from streamscale.scheduler.demand import JobDemand, NodeResources, WeightedPlacement, get_worker_memory_bytes
 from streamscale.scheduler.layout import Floats, Indexes
 from streamscale.scheduler.shares import Subtasks, WorkerTable
 
@@ -67,7 +67,7 @@ class JobModel:
         # By node.
         self.free_bytes: Floats = np.array([max(0, node.free_disk_bytes) for node in resources], np.float64)
         self._max_worker_counts = np.bincount(self.nodes, self.is_running, len(resources)) + np.array(
-            [max(0, node.free_memory_bytes) // WORKER_MEMORY_BYTES for node in resources]
+            [max(0, node.free_memory_bytes) // get_worker_memory_bytes(demand) for node in resources]
         )
         # The load of each worker if all were equally busy.
         total_work = self.group_loads.sum() + self.hot_work.sum()

@@ -5,7 +5,8 @@ import sys
 from contextlib import ExitStack
 from types import SimpleNamespace
 
-from streamscale.cluster.agent.priority import MAX_EQUAL_WORKERS_PER_SLOT, lower_worker_priority
+from streamscale.cluster.agent.node import CROWDED_WORKERS_PER_SLOT
+from streamscale.cluster.agent.priority import lower_worker_priority
 
 PROGRAM = "import sys, threading; threading.Thread(target=sys.stdin.read).start(); print(flush=True)"
 
@@ -24,7 +25,7 @@ async def test_workers_yield_to_the_agent_only_on_a_crowded_node():
         )
         assert server.stdout.readline() and process.stdout.readline()
         initial = list_thread_priorities(process)
-        workers = [SimpleNamespace(process=process)] * MAX_EQUAL_WORKERS_PER_SLOT
+        workers = [SimpleNamespace(process=process)] * CROWDED_WORKERS_PER_SLOT
         task = asyncio.create_task(lower_worker_priority(lambda: workers, server.pid, slot_count=1))
         await asyncio.sleep(0.3)
         assert list_thread_priorities(process) == initial

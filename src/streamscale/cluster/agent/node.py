@@ -15,6 +15,7 @@ from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.metrics import MetricsMerger
 from streamscale.cluster.agent.reservations import WorkerAccount, compute_worker_memory_bytes, sum_reservations
+from streamscale.cluster.agent.start_pacer import StartPacer
 from streamscale.cluster.agent.store_monitor import StoreMonitor
 from streamscale.cluster.agent.worker_process import WorkerProcess
 from streamscale.cluster.node_protocol import (
@@ -47,6 +48,8 @@ from streamscale.scheduler.admission import find_refusal
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectStore
 
+# With more, the workers get a lower priority than the agent, and take turns to start.
+CROWDED_WORKERS_PER_SLOT = 8
 # Every coordinator decodes the whole status, so changed reservations wait this long for each job on the node.
 _RESERVATION_DELAY_PER_JOB_S = 0.004
 
@@ -101,6 +104,7 @@ class Node:
         self._hosted_jobs_due_s = 0.0  # when they are out of date
         self._is_released = False
         self._is_terminating = False
+        self._start_pacer = StartPacer(self._has_queued_epochs)
         self._store_monitor = StoreMonitor(store)
         self._deleted_files = DeletedFileHolder(tasks)
 
@@ -200,8 +204,7 @@ class Node:
                 self._remove_worker(job, worker)
         for slot_index, spec in command.workers.items():
             if is_request and slot_index not in job.workers:
-                assert command.program is not None
-                self._add_worker(job, slot_index, command.program, command.attempt, command.outline)
+                self._add_worker(job, slot_index, command)
             if slot_index in job.workers:
                 job.workers[slot_index].account.set_reservation(spec.reservation, is_request)
         if is_request:
@@ -215,13 +218,20 @@ class Node:
         attempts = {worker.slot_index: worker.attempt for worker in workers if worker.is_deployed}
         link.send_event(WorkersSet(command.job, command.attempt, command.request_id, addresses, refusal, attempts))
 
-    def _add_worker(
-        self, job: _Job, slot_index: int, program: ProgramRef, attempt: int, outline: GraphOutline | None
-    ) -> None:
+    def _add_worker(self, job: _Job, slot_index: int, command: SetWorkers) -> None:
+        assert command.program is not None
         process = self._launcher.create_process(job.name, lambda event: self._handle_event(job, worker, event))
-        worker = job.workers[slot_index] = Worker(slot_index, program, process, attempt, outline)
+        worker = job.workers[slot_index] = Worker(
+            slot_index, command.program, process, command.attempt, command.outline
+        )
         self._jobs[job.name] = job
-        self._tasks.create_task(self._run_worker(job, worker))
+        # A job that moves keeps running meanwhile, but one that recovers does not.
+        is_crowded = len(self._jobs) > CROWDED_WORKERS_PER_SLOT * self._capacity.slot_count
+        self._tasks.create_task(self._run_worker(job, worker, is_crowded and not command.allow_cpu_overcommit))
+
+    def _has_queued_epochs(self) -> bool:
+        working_count = sum(worker.has_long_epochs and not worker.is_between_epochs for worker in self.list_workers())
+        return working_count > self._capacity.slot_count
 
     def _remove_worker(self, job: _Job, worker: Worker) -> None:
         worker.process.kill("was stopped")
@@ -232,7 +242,9 @@ class Node:
         if not job.workers:
             del self._jobs[job.name]
 
-    async def _run_worker(self, job: _Job, worker: Worker) -> None:
+    async def _run_worker(self, job: _Job, worker: Worker, can_wait: bool) -> None:
+        if can_wait:
+            await self._start_pacer.wait_for_turn(worker.process.start_finished, lambda: worker.process.is_killed)
         worker_exit = await self._launcher.run_process(
             worker.process, job.name, worker.slot_index, worker.program, worker.outline
         )

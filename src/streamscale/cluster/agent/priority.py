@@ -5,10 +5,8 @@ import os
 from collections.abc import Callable
 from contextlib import suppress
 
-from streamscale.cluster.agent.node import Worker
+from streamscale.cluster.agent.node import CROWDED_WORKERS_PER_SLOT, Worker
 
-# With fewer, the agent's equal share of a core is enough. Other programs on the machine then get no advantage either.
-MAX_EQUAL_WORKERS_PER_SLOT = 8
 # The kernel then weighs the agent like 28 workers.
 _NICENESS_INCREMENT = 15
 _INTERVAL_S = 0.25
@@ -18,7 +16,7 @@ async def lower_worker_priority(
     list_workers: Callable[[], list[Worker]], fork_server_pid: int, slot_count: int
 ) -> None:
     """Wait until the node is crowded, and then lower all workers for good, so that they stay equal to each other."""
-    while len(list_workers()) <= MAX_EQUAL_WORKERS_PER_SLOT * slot_count:
+    while len(list_workers()) <= CROWDED_WORKERS_PER_SLOT * slot_count:
         await asyncio.sleep(_INTERVAL_S)
     niceness = os.getpriority(os.PRIO_PROCESS, 0) + _NICENESS_INCREMENT
     # Later workers inherit the fork server's values. The second pass finds what started during the first.

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from streamscale.cluster.coordinator.recovery.flapping import FlapDetector
 from streamscale.cluster.coordinator.recovery.liveness import SilenceDetector
+from streamscale.cluster.coordinator.recovery.start_spreading import StartSpreader
 from streamscale.cluster.coordinator.recovery.store_faults import StoreFaultDetector
 from streamscale.cluster.node_protocol import HostedJob, NodeStatus
 from streamscale.scheduler.demand import NodeResources
@@ -26,6 +27,7 @@ class NodeTable:
         self.disk_faults: dict[str, str] = {}  # NodeStatus.disk_error by node ID
         self.vacating_ids: set[str] = set()
         self.flaps = FlapDetector()
+        self.start_spreader = StartSpreader()
         self.liveness = SilenceDetector(now_s)
         self.store_faults = StoreFaultDetector(self.liveness, self._nodes.__len__)
 
@@ -115,8 +117,8 @@ class NodeTable:
             )
         return node.resources
 
-    def select_candidates(self, count: int, excluded: Iterable[str], now_s: float) -> set[str]:
-        """Return the count responsive nodes with the most free CPU, and those with the most free memory and disk."""
+    def get_available_resources(self, excluded: Iterable[str], now_s: float) -> dict[str, NodeResources]:
+        """Return those of the responsive nodes that accept workers."""
         resources = {
             node_id: self.get_free_resources(node_id)
             for node_id, node in self._nodes.items()
@@ -124,6 +126,11 @@ class NodeTable:
         }
         for node_id in excluded:
             resources.pop(node_id, None)
+        return resources
+
+    def select_candidates(self, count: int, excluded: Iterable[str], now_s: float) -> set[str]:
+        """Return the count available nodes with the most free CPU, and those with the most free memory and disk."""
+        resources = self.get_available_resources(excluded, now_s)
         return {
             *heapq.nlargest(count, resources, key=lambda node_id: resources[node_id].free_slots),
             *heapq.nlargest(count, resources, key=lambda node_id: resources[node_id].free_memory_bytes),

@@ -6,11 +6,20 @@ from msgspec.structs import replace
 
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.recovery.start_spreading import MAX_SPREAD_JOB_SLOTS
 from streamscale.cluster.coordinator.rescaling.planning import get_balancing_stats
 from streamscale.cluster.coordinator.rescaling.state_fit import list_overfull_nodes
 from streamscale.graph.assignment import Assignment, get_node_ids
 from streamscale.graph.balancing import KeyGroupStats, build_recovery_assignment
-from streamscale.scheduler.demand import GroupDemand, WeightedPlacement, get_footprints
+from streamscale.scheduler.demand import (
+    WORKER_MEMORY_BYTES,
+    GroupDemand,
+    WeightedPlacement,
+    get_footprints,
+    get_total_slots,
+    get_worker_memory_bytes,
+)
+from streamscale.scheduler.job_model import SMALL_STATE_BYTES
 from streamscale.scheduler.recovery import place_lost_subtasks
 
 
@@ -35,14 +44,22 @@ def plan_recovery(
     if not lost_slots:
         return current
     node_ids = {slot.node_id for slot in current.get_slots() - lost_slots}
-    node_ids |= nodes.select_candidates(8 + 2 * len(lost_slots), excluded_nodes, now_s)
+    stats = get_balancing_stats(context, {})
+    demand = {name: _build_demand(context, name, len(slots), stats[name]) for name, slots in current.placement.items()}
+    is_small = not node_ids and len(lost_slots) == 1 and get_total_slots(demand) <= MAX_SPREAD_JOB_SLOTS
+    state_bytes = sum(group.state_bytes for group in demand.values())
+    if is_small and state_bytes <= SMALL_STATE_BYTES:
+        available, memory_bytes = nodes.get_available_resources(excluded_nodes, now_s), get_worker_memory_bytes(demand)
+        node_ids = set(
+            filter(None, [nodes.start_spreader.choose_node(available, memory_bytes, 2 * state_bytes, now_s)])
+        )
+    if not (is_small and node_ids):
+        node_ids |= nodes.select_candidates(8 + 2 * len(lost_slots), excluded_nodes, now_s)
     resources = {
         key: replace(nodes.get_free_resources(key), speed=current.node_speeds.get(key, 1.0)) for key in sorted(node_ids)
     }
     for node_id in node_ids & excluded_nodes:
         resources[node_id] = replace(resources[node_id], free_disk_bytes=0, is_accepting=False)
-    stats = get_balancing_stats(context, {})
-    demand = {name: _build_demand(context, name, len(slots), stats[name]) for name, slots in current.placement.items()}
     weighted = WeightedPlacement(current.placement, current.shares)
     # Reservations follow the measured load only roughly, and the difference is not another job's load.
     for node_id, footprint in get_footprints(weighted, weighted, demand).items():
@@ -64,6 +81,8 @@ def plan_recovery(
 
 
 def _build_demand(context: JobContext, group: str, parallelism: int, stats: KeyGroupStats) -> GroupDemand:
-    busy_slots = context.measurements.busy_slots.get(group, parallelism * context.loads.get(group, SubtaskLoad()).cpu)
+    load = context.loads.get(group, SubtaskLoad())
+    busy_slots = context.measurements.busy_slots.get(group, parallelism * load.cpu)
     is_divisible = stats.is_divisible(busy_slots, parallelism)
-    return GroupDemand(parallelism, busy_slots, context.measurements.state_bytes.get(group, 0), is_divisible)
+    state_bytes, memory_bytes = context.measurements.state_bytes.get(group, 0), load.worker_memory_bytes
+    return GroupDemand(parallelism, busy_slots, state_bytes, is_divisible, (), memory_bytes or WORKER_MEMORY_BYTES)
