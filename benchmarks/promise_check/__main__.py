@@ -50,7 +50,7 @@ def check_seed(arguments, seed):
     heading = f"seed {seed}: CPU utilization: median {loads[49]:.0%}, 95th percentile {loads[94]:.0%}"
     print(heading, *format_violations(recording, violations), sep="\n  ", flush=True)
     if not violations:
-        for name in ("minio", "etcd", "input", "output"):
+        for name in ("minio", "etcd", "kafka", "input", "output"):
             shutil.rmtree(directory / name, ignore_errors=True)
     counts = count_coverage(recording)
     counts.update({"correctness violations": 0, "timing violations": 0})

@@ -15,12 +15,13 @@ from streamscale.cluster.records import get_bounds
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
 from tests.support.cluster import submit_file
 
-JOB_WEIGHTS = {"pipeline": 8, "ledger": 5, "large": 3, "small-0": 2, "small-1": 1}
+JOB_WEIGHTS = {"pipeline": 8, "ledger": 5, "large": 3, "relay": 3, "small-0": 2, "small-1": 1}
 REWIND_COMMAND = re.compile(r"`streamscale (repair-sink \S+ \S+ --rewind \S+)`")
 
 
 class Administrator:
     def __init__(self, deployment, recording, seed):
+        self.job_names = [name for name in JOB_WEIGHTS if deployment.kafka or name != "relay"]
         self._deployment = deployment
         self._recording = recording
         self._random = random.Random(f"requests-{seed}")
@@ -33,6 +34,7 @@ class Administrator:
             "input": self._deployment.input_directory,
             "output": self._deployment.output_directory,
             "dsn": self._deployment.dsn,
+            "servers": self._deployment.kafka and self._deployment.kafka.servers,
             "account_count": ACCOUNT_COUNT,
             "revision": len(self._recording.requests),  # makes each submission an upgrade
             "cost_ms": 1000 * job.busy_slots / self._recording.steady_rate,
@@ -50,7 +52,7 @@ class Administrator:
         )
 
     def send_random_request(self):
-        (job,) = self._random.choices(list(JOB_WEIGHTS), list(JOB_WEIGHTS.values()))
+        (job,) = self._random.choices(self.job_names, [JOB_WEIGHTS[name] for name in self.job_names])
         weights = {
             self._rescale_job: 80,
             self._change_bounds: 12,
@@ -62,6 +64,14 @@ class Administrator:
         }
         self._random.choices(list(weights), list(weights.values()))[0](job)
 
+    def request_interim_assignment(self):
+        """Scale the large job up, or down so that the next call can."""
+        with suppress(ClusterUnavailableError, InvalidInputError):
+            current = self._client.get_job("large").parallelism.get("counts", 0)
+            parallelism = {"counts": MAX_PARALLELISM - (current == MAX_PARALLELISM)}
+            send = partial(self._client.rescale_job, "large", parallelism)
+            self._record_request("large", "rescale", parallelism, send)
+
     def resume_cancelled_jobs(self):
         """Undo cancellations that timed out, and that a paused controller applied later."""
         for status in self._retrying_client.list_jobs():
@@ -69,12 +79,12 @@ class Administrator:
                 self._upgrade_job(status.name)
 
     def rewind_sinks(self):
-        """Run the commands that the latest status of the pipeline job prints."""
-        samples = [sample for sample in self._recording.samples[-len(JOBS) :] if sample.job == "pipeline"]
-        for arguments in REWIND_COMMAND.findall(samples[-1].reason) if samples else ():
-            self._recording.requests.append(Request(time.time(), "pipeline", "rewind", {"command": arguments}))
-            options = [*arguments.split(), "--directory", self._deployment.cluster.directory.root]
-            subprocess.run([sys.executable, "-m", "streamscale", *options], capture_output=True)
+        """Run the commands that the latest status of each job prints."""
+        for job, sample in {sample.job: sample for sample in self._recording.samples[-len(JOBS) :]}.items():
+            for arguments in REWIND_COMMAND.findall(sample.reason):
+                self._recording.requests.append(Request(time.time(), job, "rewind", {"command": arguments}))
+                options = [*arguments.split(), "--directory", self._deployment.cluster.directory.root]
+                subprocess.run([sys.executable, "-m", "streamscale", *options], capture_output=True)
 
     def are_bounds_in_effect(self):
         for detail in map(self._retrying_client.get_job, JOBS):

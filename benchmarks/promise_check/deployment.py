@@ -1,4 +1,4 @@
-"""The system under test: three etcd members, MinIO, PostgreSQL, two controllers and three coordinators."""
+"""The system under test: three etcd members, MinIO, PostgreSQL, Kafka, two controllers and three coordinators."""
 
 import os
 from contextlib import ExitStack, contextmanager
@@ -7,10 +7,12 @@ from pathlib import Path
 
 from benchmarks.promise_check.disks import mount_disk
 from benchmarks.promise_check.network import ROLE_ENVIRONMENT, SERVICE_ADDRESS, create_network, get_address
-from benchmarks.promise_check.workload import NODE_DISK_MB
+from benchmarks.promise_check.workload import INITIAL_PARTITION_COUNT, INPUT_TOPIC, NODE_DISK_MB, OUTPUT_TOPIC
 from streamscale.cluster.config import NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
+from tests.support.kafka.cluster import KafkaCluster
+from tests.support.kafka.installation import install_kafka
 from tests.support.services import MinioServer, PostgresServer, run_sql
 
 NODE_SIZE = NodeSize(slot_count=2, memory_mb=4096, disk_mb=NODE_DISK_MB)
@@ -27,6 +29,7 @@ class Deployment:
     dsn: str
     input_directory: Path
     output_directory: Path
+    kafka: KafkaCluster | None = None
 
 
 class RoutedCluster(LocalCluster):
@@ -53,6 +56,7 @@ def allow_node_connections(dsn):
 
 @contextmanager
 def start_deployment(directory):
+    install_kafka()
     create_network()
     for name in ("minio", "output", "backup"):
         mount_disk(directory / name)
@@ -65,6 +69,9 @@ def start_deployment(directory):
             stack.callback(stop)
         dsn = create_tables(postgres)
         allow_node_connections(dsn)
+        kafka = stack.enter_context(KafkaCluster(directory / "kafka"))
+        for topic in (INPUT_TOPIC, OUTPUT_TOPIC):
+            kafka.create_topic(INITIAL_PARTITION_COUNT, name=topic)
         options = LocalClusterOptions(
             metadata_url=etcd.url,
             store_url=minio.create_url(),
@@ -76,4 +83,4 @@ def start_deployment(directory):
             time_scale=600,
         )
         cluster = stack.enter_context(RoutedCluster(directory / "cluster", options))
-        yield Deployment(cluster, etcd, minio, postgres, dsn, directory / "input", directory / "output")
+        yield Deployment(cluster, etcd, minio, postgres, dsn, directory / "input", directory / "output", kafka)

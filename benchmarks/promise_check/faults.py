@@ -37,6 +37,19 @@ FAULT_KINDS = [
     ("input", 3, ("costly-burst",)),
     ("everything", 1.5, ("kill", "wipe")),
 ]
+# They directly follow a shift. "loan" is the path from a lender to its borrower. The "interim" ones request a scale-up
+# first, and fall between its two switches.
+LOAN_ACTIONS = (*PROCESS_ACTIONS, "wipe", "kill-workers", "kill-workers", "pause-workers", "full-disk", "corrupt-files")
+SHIFT_FAULT_KINDS = [
+    ("lender", 30, LOAN_ACTIONS),
+    ("borrower", 25, LOAN_ACTIONS),
+    ("loan", 12, ONE_WAY_ACTIONS),
+    ("shift-coordinator", 18, PROCESS_ACTIONS),
+    ("interim-lender", 7, ("kill", "kill-workers", "pause")),
+    ("interim-borrower", 7, ("kill", "kill-workers", "pause")),
+    ("interim-shift-coordinator", 5, ("kill", "pause")),
+    ("controllers", 5, ("kill",)),
+]
 # (role, action). In "first+second", all processes of the first role are killed, and the action applies to the second.
 ISOLATED_FAULT_KINDS = [
     *((role, action) for role, _, actions in FAULT_KINDS for action in dict.fromkeys(actions)),
@@ -116,7 +129,8 @@ class FaultInjector:
             return "everything", "backup"
         if index == RESTORE_INDEX:
             return "everything", RESTORE_ACTIONS[(self._seed + cycle) % len(RESTORE_ACTIONS)]
-        [(role, _, actions)] = self._schedule_random.choices(FAULT_KINDS, [weight for _, weight, _ in FAULT_KINDS])
+        kinds = FAULT_KINDS + SHIFT_FAULT_KINDS
+        [(role, _, actions)] = self._schedule_random.choices(kinds, [weight for _, weight, _ in kinds])
         return role, self._schedule_random.choice(actions)
 
     async def _follow_rescales(self):
@@ -150,6 +164,10 @@ class FaultInjector:
             if future.done() or name == "everything":
                 self._active.pop(name).result()
         if role == "etcd-leader" and "etcd" in self._active:  # there may be no leader to find
+            return None
+        if (role == "controller" and "controllers" in self._active) or (
+            role == "controllers" and any(name.startswith("controller") for name in self._active)
+        ):
             return None
         targets = [target for target in self._catalog.list_targets(role, action) if target.name not in self._active]
         return self._target_random.choice(targets) if targets else None

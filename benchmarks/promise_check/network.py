@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from benchmarks.promise_check.disks import mount_disk
+from benchmarks.promise_check.shifts import LOG_PATH_VARIABLE, install_random_shifts
 from streamscale.scenario.bench.wrapping import build_preload_environment
 
 CLONE_NEWNS = 0x20000
@@ -24,6 +25,7 @@ NAMESPACE_COUNT = 200
 # The first namespaces belong to the controllers and coordinators. Nodes use the others in rotation.
 PERMANENT_COUNT = 5
 PROCESS_NAMES_PATH = Path("/run/process-names")
+SHIFT_LOG_PATH = Path("/run/shifts.jsonl")
 # A new namespace inherits these settings from the host.
 ENABLE_ROUTING = (
     "cd /proc/sys/net/ipv4; echo 1 > conf/all/route_localnet; "
@@ -62,6 +64,8 @@ def create_network():
         commands = ["link set lo up", "address flush dev lo", f"address add {address} dev eth0 scope global"]
         commands += ["link set eth0 up", f"route add default via {GATEWAY_ADDRESS} dev eth0 onlink"]
         run_ip_commands(namespace, commands, ENABLE_ROUTING)
+    # Kafka's client resolves addresses with AI_ADDRCONFIG, for which 127.0.0.1 does not count as an IPv4 address.
+    run_ip_commands(None, ["address add 127.0.0.2 dev lo"])
 
 
 def format_address(namespace_index):
@@ -84,6 +88,7 @@ def enter_role_namespace():
     """The preload function of every cluster process. An agent also gets its own disk, and its workers inherit both."""
     if "streamscale.cluster.role_main" not in sys.orig_argv:
         return
+    install_random_shifts()
     spec_path = Path(os.environ["STREAMSCALE_PID_FILE"]).with_suffix(".json")
     index = assign_namespace(spec_path.stem)
     with open(f"/run/netns/host{index}") as file:
@@ -106,3 +111,4 @@ def drop_packets(selectors):
 
 
 ROLE_ENVIRONMENT = build_preload_environment(enter_role_namespace, str(Path(__file__).parents[2]))
+ROLE_ENVIRONMENT[LOG_PATH_VARIABLE] = str(SHIFT_LOG_PATH)

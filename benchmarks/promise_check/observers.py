@@ -16,7 +16,7 @@ import psycopg
 from benchmarks.promise_check.follower import Follower
 from benchmarks.promise_check.operations import list_compactions, list_logged_operations
 from benchmarks.promise_check.recording import JobSample, Output
-from benchmarks.promise_check.workload import DEAD_LETTERS, JOBS
+from benchmarks.promise_check.workload import DEAD_LETTERS, JOBS, OUTPUT_TOPIC
 from streamscale.checkpoint.manifest import Checkpoint
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.cluster.records import get_bounds
@@ -134,6 +134,8 @@ class Observer:
             recording.table_rows.append(msgspec.json.decode(row))  # unlike json, it shares the keys between rows
             recording.table_inserted_at_s.append(inserted_at_s)
         recording.upserted_rows = [row for (row,) in run_sql(dsn, "SELECT to_jsonb(totals) FROM totals")]
+        if self._deployment.kafka:
+            recording.topic_records = self._deployment.kafka.read_records(OUTPUT_TOPIC)
         for thread in threads:
             thread.join()
 

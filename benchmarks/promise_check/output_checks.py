@@ -109,6 +109,21 @@ def check_keyed_outputs(recording):
         yield from check_values(name, records, compute_item_records(events, inputs))
 
 
+def check_relay(recording):
+    """Kafka cannot withdraw messages, so the output that a restore abandoned is written again."""
+    if "relay/user-output" not in recording.outputs:
+        return
+    events, users, seen_ids, records = recording.events, compute_user_records(recording.events), set(), []
+    yield from check_event_records("relay", decode_records(recording, "relay/user-output"), users, events)
+    restored_at_s = max((restore.time_s for restore in recording.restores), default=0.0)
+    for record in recording.topic_records:
+        is_repeated = record["id"] in seen_ids and record == users[record["id"]]
+        if not (is_repeated and recording.appended_at_s[record["id"]] < restored_at_s):
+            records.append(record)
+        seen_ids.add(record["id"])
+    yield from check_event_records("Kafka sink", records, users, events)
+
+
 def list_members(results):
     return [{"key": result["key"], "id": event_id} for result in results for event_id in result["ids"]]
 
@@ -249,6 +264,7 @@ def check_tables(recording):
 
 OUTPUT_CHECKS = (
     check_keyed_outputs,
+    check_relay,
     check_windows,
     check_timers,
     check_retention,

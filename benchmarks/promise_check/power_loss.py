@@ -31,7 +31,7 @@ from tests.support.tools import extend_path
 from tests.support.waiting import wait_until
 
 # The administrator resubmits these jobs, so they must exist. The others would only add load.
-SUBMITTED_JOBS = list(JOB_WEIGHTS)
+SUBMITTED_JOBS = [name for name in JOB_WEIGHTS if name != "relay"]  # which needs Kafka
 # Each start reads all output again, which requires that none has expired.
 CHECKED_JOBS = [name for name in SUBMITTED_JOBS if not JOBS[name].output_retention_s]
 STEADY_RATE = 500

@@ -37,6 +37,17 @@ class Fault(msgspec.Struct):
     undone_at_s: float = 0.0  # when the undo that began at end_s had restarted its servers and readers
 
 
+class ShiftEntry(msgspec.Struct):
+    time_s: float
+    job: str
+    coordinator: str
+    is_random: bool
+    is_interim: bool = False  # a worker of the assignment owns no key group
+    is_during_rescale: bool = False
+    moves_partitions: bool = False
+    loans: set[tuple[str, str]] = set()  # the nodes of the lender and the borrower of each loan that it leaves
+
+
 class Request(msgspec.Struct):
     time_s: float
     job: str
@@ -116,6 +127,8 @@ class Recording(msgspec.Struct):
     upserted_rows: list[dict[str, Any]] = []
     # Per query: key -> (inserted rows, their highest count, the count of the upserted row).
     table_snapshots: list[dict[int, tuple[int, int, int]]] = []
+    topic_records: list[dict[str, Any]] = []  # of the relay job's output topic, by partition and offset
+    shifts: list[ShiftEntry] = []
     table_losses: list[TableLoss] = []
     liveness_failures: list[str] = []
     restores: list[Restore] = []

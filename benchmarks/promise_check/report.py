@@ -3,6 +3,8 @@
 import re
 from collections import Counter, defaultdict
 
+import msgspec
+
 from benchmarks.promise_check.control_checks import CONTROL_CHECKS, list_rescales
 from benchmarks.promise_check.freshness_checks import check_reported_freshness
 from benchmarks.promise_check.ledger_checks import LEDGER_CHECKS
@@ -57,12 +59,47 @@ def list_durations(recording):
     ]
 
 
+def list_shift_kinds(recording):
+    outages = [fault for fault in recording.faults if fault.role.startswith("controllers")]
+    for entry in recording.shifts:
+        kinds = {
+            "random": entry.is_random,
+            f"planned, in {entry.job}": not entry.is_random,
+            "with partitions": entry.moves_partitions,
+            "during a rescale": entry.is_during_rescale,
+            "in an interim assignment": entry.is_interim,
+            "without a controller": any(fault.start_s < entry.time_s < fault.end_s for fault in outages),
+        }
+        yield "shifts"
+        yield from (f"shifts: {kind}" for kind, applies in kinds.items() if applies)
+
+
+def count_moved_keys(recording):
+    """Count, from the output alone, how often a key changed its worker within one attempt and generation."""
+    executions = {
+        (commit.job, commit.checkpoint.epoch): (commit.attempt, commit.checkpoint.generation)
+        for commit in recording.commits
+        if commit.checkpoint
+    }
+    moved_count, worker_pids = 0, {}
+    for name, output in recording.outputs.items():
+        job, sink = name.split("/")
+        for line in map(msgspec.json.decode, output.followed if sink == "count-output" else ()):
+            identity = job, line["record"]["key"], executions.get((job, line["epoch"]), line["epoch"])
+            pid = line["record"]["worker_pids"][0]
+            moved_count += worker_pids.get(identity, pid) != pid
+            worker_pids[identity] = pid
+    return moved_count
+
+
 def count_coverage(recording):
     rescales = list_rescales(recording)
     counts = Counter(
         {
             "events": len(recording.events),
             "output records": sum(len(output.followed) for output in recording.outputs.values()),
+            "keys that the output shows on another worker, without a rescale": count_moved_keys(recording),
+            "Kafka messages": len(recording.topic_records),
             "PostgreSQL rows": len(recording.table_rows),
             "PostgreSQL snapshots": len(recording.table_snapshots),
             "API samples": len(recording.samples),
@@ -73,6 +110,7 @@ def count_coverage(recording):
         }
     )
     counts.update(recording.operation_counts)
+    counts.update(list_shift_kinds(recording))
     for commit in recording.commits:
         if commit.deployment and (slots := commit.deployment.assignment.get_slots()):
             counts["assignments"] += 1

@@ -8,8 +8,10 @@ from benchmarks.promise_check.background import repeat_in_background
 from benchmarks.promise_check.backups import BackupOperator
 from benchmarks.promise_check.deployment import start_deployment
 from benchmarks.promise_check.faults import FaultInjector
+from benchmarks.promise_check.network import SHIFT_LOG_PATH
 from benchmarks.promise_check.observers import Observer
 from benchmarks.promise_check.recording import Recording, Request, get_event_outputs
+from benchmarks.promise_check.shifts import ShiftLog
 from benchmarks.promise_check.targets import TargetCatalog
 from benchmarks.promise_check.timing_checks import FRESHNESS_TARGET_S, has_caught_up
 from benchmarks.promise_check.workload import JOBS, Producer
@@ -52,10 +54,12 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count, 
 
     with start_deployment(directory) as deployment:
         cluster, observer = deployment.cluster, Observer(deployment, recording)
-        producer = Producer(deployment.input_directory, recording, seed)
+        producer = Producer(deployment.input_directory, recording, seed, deployment.kafka)
         administrator = Administrator(deployment, recording, seed)
         backups = BackupOperator(deployment, recording, observer, administrator)
-        injector = FaultInjector(deployment, TargetCatalog(deployment, producer, backups, seed), recording, seed)
+        shift_log = ShiftLog(SHIFT_LOG_PATH)
+        catalog = TargetCatalog(deployment, producer, backups, administrator, shift_log, seed)
+        injector = FaultInjector(deployment, catalog, recording, seed)
         with ExitStack() as observers:
             for name, job in JOBS.items():
                 administrator.submit_job(name)
@@ -89,5 +93,6 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count, 
             cluster.create_client().cancel_job(name)
         observer.read_final_state()
         observer.read_history()
+        recording.shifts = shift_log.read_entries()
         expect_condition(lambda: not cluster.get_agents(), "the release of all nodes after all jobs were cancelled")
     return recording

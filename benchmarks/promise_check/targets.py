@@ -2,6 +2,7 @@
 
 import random
 import signal
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -17,6 +18,9 @@ from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT
 from streamscale.scenario.bench.fault_operations import get_member_operations, get_process_operations
 
 SLOW_SPEED_RANGE = (0.1, 0.6)
+LOAN_TIMEOUT_S, INTERIM_TIMEOUT_S = 3, 8
+# From the start of a shift's epoch: before its transfers, during its reads of values, and after its checkpoint.
+SHIFT_DELAYS_S = (0, 0, 0.02, 0.1, 0.3, 1)
 
 
 class Target(NamedTuple):
@@ -26,11 +30,13 @@ class Target(NamedTuple):
 
 
 class TargetCatalog:
-    def __init__(self, deployment, producer, backups, seed):
+    def __init__(self, deployment, producer, backups, administrator, shift_log, seed):
         self._deployment = deployment
         self._cluster = deployment.cluster
         self._producer = producer
         self._backups = backups
+        self._administrator = administrator
+        self._shift_log = shift_log
         self._random = random.Random(f"catalog-{seed}")
 
     def list_targets(self, role, action):
@@ -55,6 +61,12 @@ class TargetCatalog:
                     self._create_role_target(process, action) for process in processes[role] if process.get_pid()
                 ]
                 return list(filter(None, targets))
+            case "lender" | "borrower" | "loan" | "shift-coordinator":
+                return self._list_loan_targets(role, action, self._shift_log.wait_for_loan(LOAN_TIMEOUT_S))
+            case "interim-lender" | "interim-borrower" | "interim-shift-coordinator":
+                self._administrator.request_interim_assignment()
+                entry = self._shift_log.wait_for_loan(INTERIM_TIMEOUT_S, is_interim=True)
+                return self._list_loan_targets(role.removeprefix("interim-"), action, entry)
             case "controllers":
                 return [combine_targets(role, self.list_targets("controller", action))]
             case "etcd-leader":
@@ -85,6 +97,21 @@ class TargetCatalog:
                 targets = [target for role in roles for target in self.list_targets(role, "kill")]
                 return [combine_targets("everything", targets + self.list_targets("node", action))]
         raise ValueError(f"unknown role {role!r}")
+
+    def _list_loan_targets(self, role, action, entry):
+        if entry is None:
+            return []
+        time.sleep(self._random.choice(SHIFT_DELAYS_S))
+        pairs = [(lender, borrower) for lender, borrower in sorted(entry.loans) if lender != borrower]
+        if role == "loan":
+            links = [(lender, get_address(lender), get_address(borrower)) for lender, borrower in pairs]
+            pattern = "from {0} to {1}" if action == "partition-outgoing" else "from {1} to {0}"
+            return [create_context_target(name, drop_packets([pattern.format(*link)])) for name, *link in links]
+        if role == "shift-coordinator":
+            return [target for target in self.list_targets("coordinator", action) if target.name == entry.coordinator]
+        names, action_role = {pair[role == "borrower"] for pair in pairs}, "workers" if "-workers" in action else "node"
+        targets = self.list_targets(action_role, action.removesuffix("-workers"))
+        return [target for target in targets if target.name in names]
 
     def _create_role_target(self, process, action):
         if action == "full-disk":

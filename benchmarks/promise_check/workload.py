@@ -25,6 +25,7 @@ TRAFFIC_PERIOD_S = 70
 MAX_PARALLELISM = 4
 NODE_DISK_MB = 96
 DEAD_LETTERS = "dead-letters"
+INPUT_TOPIC, OUTPUT_TOPIC = "events", "users"  # as in jobs/relay.py
 # As in jobs/pipeline.py.
 SOURCE_MAX_DELAY_MS = 1000
 WINDOW_MS = 3000
@@ -78,6 +79,10 @@ JOBS = {
         groups=(("events",), ("balances", "balance-output"), ("prices",), ("join", "join-output")),
         sinks=("balance-output", "join-output", DEAD_LETTERS),
     ),
+    # Its slow subtask would be busy for 1.1 s per second at the steady rate.
+    "relay": JobDefinition(
+        "relay.py", groups=(("events", "lookups"), ("users", "user-output")), sinks=("user-output",), busy_slots=1.1
+    ),
     "autoscaled": JobDefinition(is_autoscaled=True, busy_slots=1.2),
     # It has its own shard, and its state exceeds one node's disk.
     "large": JobDefinition(key_groups=4096, payload_bytes=10_500, parallelism=3),
@@ -91,10 +96,12 @@ JOBS = {
 class Producer:
     """Appends skewed events, with late and barely late ones, malformed lines, half-written lines and new partitions."""
 
-    def __init__(self, directory, recording, seed):
+    def __init__(self, directory, recording, seed, kafka=None):
         self.is_steady = True
         self._directory = directory
         self._recording = recording
+        self._kafka = kafka
+        self._kafka_producer = kafka and kafka.create_producer()
         self._random = random.Random(f"input-{seed}")
         self._partition_count = INITIAL_PARTITION_COUNT
         self._produced_until_s = None
@@ -112,7 +119,7 @@ class Producer:
         if not self.is_steady:
             rate *= 1.1 + 0.9 * math.sin(2 * math.pi * now_s / TRAFFIC_PERIOD_S)
             if self._partition_count < MAX_PARTITION_COUNT and self._random.random() < 0.002:
-                self._partition_count += 1
+                self._add_partition()
         event_count = round(rate * (now_s - (self._produced_until_s or now_s)))
         self._produced_until_s = now_s
         partitions = self._random.choices(range(self._partition_count), k=event_count)
@@ -139,6 +146,12 @@ class Producer:
                 os.rename(f"{path}.{number}", f"{path}.{number + 1}")
             (os.rename if action == "rename" else shutil.copy)(path, f"{path}.1")
             path.write_bytes(b"")
+
+    def _add_partition(self):
+        self._partition_count += 1
+        if self._kafka:
+            self._kafka.add_partitions(INPUT_TOPIC, self._partition_count)
+            self._kafka_producer.list_topics(INPUT_TOPIC, timeout=60)
 
     def _draw_skewed(self, count):
         return int(count ** self._random.random()) - 1
@@ -183,10 +196,14 @@ class Producer:
                 self._recording.malformed_lines.append(f"malformed after {appended[-1].id}")
                 suffix = f"{self._recording.malformed_lines[-1]}\n"
             self._append_records(f"{partition}.jsonl", appended, suffix)
+            for event in appended if self._kafka else ():
+                self._kafka_producer.produce(INPUT_TOPIC, msgspec.json.encode(event), partition=partition)
             for event in appended:
                 self._recording.appended_at_s[event.id] = time.time()
             if self._random.random() < 0.3:
                 self._append_prices(self._random.randrange(PRICE_PARTITION_COUNT))
+        if self._kafka:
+            self._kafka_producer.flush()
 
     def _append_records(self, file_name, records, suffix=""):
         with self._file_lock, (self._directory / file_name).open("ab") as file:

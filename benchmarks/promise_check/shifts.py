@@ -1,0 +1,89 @@
+"""Adds random shifts to those that the coordinators plan, and logs all of them, so that faults can aim at loans.
+
+The random shifts obey the planner's rules, but not its estimates: any key group or partition can move after any
+checkpoint.
+"""
+
+import math
+import os
+import time
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from benchmarks.promise_check.recording import ShiftEntry
+from streamscale.graph.shifts import index_workers
+from streamscale.scenario.bench.wrapping import wrap_on_import
+
+LOG_PATH_VARIABLE = "PROMISE_CHECK_SHIFT_LOG"
+# These jobs have only the shifts that their load causes.
+UNDISTURBED_JOBS = ("autoscaled", "relay")
+SHIFT_PROBABILITY = 0.6  # after a checkpoint
+# Of each key group in one shift. Each shift draws one of each, so that some loans are long and some are repeated.
+LOAN_PROBABILITIES, RETURN_PROBABILITIES = (0, 0.02, 0.1, 0.3), (0, 0, 0.1, 0.5, 1)
+
+
+def draw_holders(loans, generator):
+    is_lent, draws = loans.holders != loans.owners, generator.random(len(loans.owners))
+    borrowers = generator.integers(loans.worker_count, size=len(draws), dtype=loans.owners.dtype)
+    starts_loan = ~is_lent & (draws < generator.choice(LOAN_PROBABILITIES)) & (borrowers != loans.excluded_borrowers)
+    ends_loan = is_lent & (draws < generator.choice(RETURN_PROBABILITIES))
+    return np.select([starts_loan, ends_loan], [borrowers, loans.owners], loans.holders)
+
+
+def add_random_shifts(plan_shift):
+    generator = np.random.default_rng()
+
+    def plan_random_shift(planner, epoch, may_move_partitions, now_s):
+        shift, is_random = plan_shift(planner, epoch, may_move_partitions, now_s), False
+        may_disturb = planner._context.name not in UNDISTURBED_JOBS and planner.get_prefetch_epoch() < math.inf
+        if may_disturb and not shift and generator.random() < SHIFT_PROBABILITY:
+            groups = planner._loans.keys() - (set() if may_move_partitions else planner._source_groups)
+            targets = {group: draw_holders(planner._loans[group], generator) for group in groups}
+            shift, is_random = planner._apply_holders(epoch, targets), True
+        if shift and LOG_PATH_VARIABLE in os.environ:
+            with open(os.environ[LOG_PATH_VARIABLE], "ab") as log:
+                log.write(msgspec.json.encode(describe_shift(planner, shift, is_random)) + b"\n")
+        return shift
+
+    return plan_random_shift
+
+
+def describe_shift(planner, shift, is_random):
+    coordinator = Path(os.environ["STREAMSCALE_PID_FILE"]).stem
+    entry = ShiftEntry(time.time(), planner._context.name, coordinator, is_random)
+    entry.is_interim, entry.is_during_rescale = planner._has_empty_worker, planner._rescale_target is not None
+    entry.moves_partitions = not planner._source_groups.isdisjoint(shift)
+    for group, loans in planner._loans.items():
+        node_ids = [slot.node_id for slot in index_workers(planner._assignment.placement[group])]
+        pairs = zip(loans.owners[loans.lent_key_groups], loans.holders[loans.lent_key_groups], strict=True)
+        entry.loans |= {(node_ids[owner], node_ids[holder]) for owner, holder in set(pairs)}
+    return entry
+
+
+def install_random_shifts():
+    """A preload function."""
+    wrap_on_import({"streamscale.cluster.coordinator.shifting.planner": {"ShiftPlanner.plan_shift": add_random_shifts}})
+
+
+class ShiftLog:
+    def __init__(self, path):
+        path.touch()
+        self._file = path.open("rb")
+        self._entries = []
+
+    def read_entries(self):
+        """Return all entries so far. Each was appended by one write."""
+        self._entries += msgspec.json.Decoder(ShiftEntry).decode_lines(self._file.read())
+        return self._entries
+
+    def wait_for_loan(self, timeout_s, is_interim=False):
+        """Return the next entry that leaves a loan between two nodes, or None after timeout_s."""
+        start_index, deadline_s = len(self.read_entries()), time.monotonic() + timeout_s
+        while time.monotonic() < deadline_s:
+            for entry in self.read_entries()[start_index:]:
+                if entry.is_interim >= is_interim and any(lender != borrower for lender, borrower in entry.loans):
+                    return entry
+            time.sleep(0.01)
+        return None
