@@ -1,5 +1,8 @@
+import math
+
 import numpy as np
 
+from streamscale.engine.state import store
 from tests.engine.state.cluster import KEY_GROUP_COUNT, NO_BORROWER
 
 
@@ -18,4 +21,14 @@ def test_store_that_left_after_a_return_frees_its_rows_once(cluster):
     cluster.restore(owners)
     assert leaving._table.row_count == 0
     cluster.restore(np.zeros(KEY_GROUP_COUNT, int))
+    cluster.verify_state()
+
+
+def test_key_group_that_is_borrowed_again_survives_a_disk_that_fills_up(cluster, monkeypatch):
+    borrowers = np.where(cluster.owners == 0, 1, NO_BORROWER)
+    for each in (borrowers, np.full(KEY_GROUP_COUNT, NO_BORROWER), borrowers):
+        cluster.run_checkpoint(range(100))
+        cluster.shift_key_groups(each)
+    monkeypatch.setattr(store, "_MIN_RETAINING_FREE_RATIO", math.inf)
+    cluster.run_checkpoint(range(50))
     cluster.verify_state()

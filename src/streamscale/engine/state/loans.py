@@ -117,7 +117,8 @@ class LoanBook:
             self._delete_purged_rows(np.setdiff1d(outdated_rows, rows, assume_unique=True))
         if is_new.any():
             self._undo_log.record_transfer(table.insert_records(records.compress(is_new)), None)
-        self.borrowed_epochs[key_groups], self._returned_epochs[key_groups] = self._undo_log.checkpoint_epoch, _NONE
+        self.borrowed_epochs[key_groups] = self._undo_log.checkpoint_epoch
+        self.forget_copies(key_groups)
         base_epochs, purged_epochs, until_epochs = np.frombuffer(loan.epochs, "<i8").reshape(3, -1)
         writer.planner.set_chain_epochs(key_groups, base_epochs, purged_epochs)
         self._record_arrival(key_groups, until_epochs)
@@ -135,7 +136,6 @@ class LoanBook:
             rows = rows[table.read_field("epoch", rows) > since_epochs[table.read_field("key_group", rows)]]
             exports.append(Export(since_epoch, epoch, mask, rows, table.read_field("key_group", rows), since_epochs))
         self.borrowed_epochs[key_groups], self._returned_epochs[key_groups] = _NONE, epoch
-        self._retained_commit_counts[key_groups] = 0
         readers, drafts = table.create_value_readers(), (draft for each in exports for draft in copy_rows(table, each))
         chunks = [encode_segment(self._operator, table.layout, draft, readers)[1] for draft in drafts]
         return Return(chunks, int(writer.get_pending_epochs()[key_groups].max()))
