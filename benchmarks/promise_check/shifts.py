@@ -1,4 +1,4 @@
-"""Adds random shifts to those that the coordinators plan, and logs all of them, so that faults can aim at loans.
+"""Replaces most of the coordinators' shifts with random ones, and logs all of them, so that faults can aim at loans.
 
 The random shifts obey the planner's rules, but not its estimates: any key group or partition can move after any
 checkpoint.
@@ -19,7 +19,8 @@ from streamscale.scenario.bench.wrapping import wrap_on_import
 LOG_PATH_VARIABLE = "PROMISE_CHECK_SHIFT_LOG"
 # These jobs have only the shifts that their load causes.
 UNDISTURBED_JOBS = ("autoscaled", "relay")
-SHIFT_PROBABILITY = 0.6  # after a checkpoint
+# After a checkpoint. The planner's own decision usually ends all random loans.
+RANDOM_PLAN_PROBABILITY = 0.9
 # Of each key group in one shift. Each shift draws one of each, so that some loans are long and some are repeated.
 LOAN_PROBABILITIES, RETURN_PROBABILITIES = (0, 0.02, 0.1, 0.3), (0, 0, 0.1, 0.5, 1)
 
@@ -36,12 +37,13 @@ def add_random_shifts(plan_shift):
     generator = np.random.default_rng()
 
     def plan_random_shift(planner, epoch, may_move_partitions, now_s):
-        shift, is_random = plan_shift(planner, epoch, may_move_partitions, now_s), False
         may_disturb = planner._context.name not in UNDISTURBED_JOBS and planner.get_prefetch_epoch() < math.inf
-        if may_disturb and not shift and generator.random() < SHIFT_PROBABILITY:
+        if is_random := may_disturb and generator.random() < RANDOM_PLAN_PROBABILITY:
             groups = planner._loans.keys() - (set() if may_move_partitions else planner._source_groups)
             targets = {group: draw_holders(planner._loans[group], generator) for group in groups}
-            shift, is_random = planner._apply_holders(epoch, targets), True
+            shift = planner._apply_holders(epoch, targets)
+        else:
+            shift = plan_shift(planner, epoch, may_move_partitions, now_s)
         if shift and LOG_PATH_VARIABLE in os.environ:
             with open(os.environ[LOG_PATH_VARIABLE], "ab") as log:
                 log.write(msgspec.json.encode(describe_shift(planner, shift, is_random)) + b"\n")
