@@ -108,12 +108,13 @@ def test_change_to_a_large_collection_reads_and_uploads_a_few_pages(start_worker
 
 @pytest.mark.usefixtures("small_pages")
 def test_slow_reads_of_small_collections_are_batched(start_workers, monkeypatch):
-    def rotate_list(number, context):
-        context.state.extend(range(number))
-        context.state.append(context.state.pop(0))
+    def read_ends(number, context):
+        if number:
+            context.state.extend(range(number))
+        yield context.state[0], context.state[24]
 
-    events = [(key, 0, number) for number in (25, 0) for key in range(20)]
-    harness = start_workers(define_job(events, lambda s: s.process("state", rotate_list, state=ListState[int])), 1)
+    events = [(key, 0, number) for number in (40, 0) for key in range(20)]
+    harness = start_workers(define_job(events, lambda s: s.process("state", read_ends, state=ListState[int])), 1)
     run_checkpoint(harness, 20)
     read_bytes, row_counts = StateAccess.read_bytes, []
     monkeypatch.setattr(StateAccess, "has_slow_reads", lambda _: True)

@@ -66,8 +66,8 @@ class Collection(ABC):
         self._type = collection_type
         self._tree = tree
         self._header = tree.header
-        # By subkey: the element, and the content from which it was decoded, or None if it has been assigned.
-        self._decoded: dict[bytes, tuple[Any, bytes | None]] = {}
+        # By position, which is a subkey or an index: the element, and the content from which it was decoded, or None.
+        self._decoded: dict[Any, tuple[Any, bytes | None]] = {}
         self._remaining_bytes = MAX_DECODED_BYTES
 
     def __len__(self) -> int:
@@ -100,45 +100,52 @@ class Collection(ABC):
             decoded, self._decoded, self._remaining_bytes = self._decoded, {}, MAX_DECODED_BYTES
             self._store_decoded(decoded)
 
-    def _read_element(self, subkey: bytes, content: bytes) -> Any:
-        if self._decoded and subkey in self._decoded:
-            return self._decoded[subkey][0]
+    @abstractmethod
+    def _get_content(self, position: Any) -> bytes | None: ...
+
+    @abstractmethod
+    def _put_content(self, position: Any, content: bytes) -> bool:
+        """Return whether position is new."""
+
+    def _read_element(self, position: Any, content: bytes) -> Any:
+        if position in self._decoded:
+            return self._decoded[position][0]
         if self._type.ttl_ms:
             content = content[_TIME_BYTES:]
         if type(element := self._type.codec.decode_value(content)) not in SCALAR_TYPES:
-            self._keep_decoded(subkey, element, content)
+            self._keep_decoded(position, element, content)
         return element
 
-    def _write_element(self, subkey: bytes, element: Any) -> bool | None:
-        """Return whether subkey is new to the tree, or None if the element has not been stored yet."""
+    def _write_element(self, position: Any, element: Any) -> bool | None:
+        """Return whether position is new, or None if the element has not been stored yet."""
         if type(element) is not self._type.scalar_type:
-            self._keep_decoded(subkey, element, None)
+            self._keep_decoded(position, element, None)
             return None
         if self._decoded:
-            self._decoded.pop(subkey, None)
-        return self._tree.put_value(subkey, encode_value(element))
+            self._decoded.pop(position, None)
+        return self._put_content(position, encode_value(element))
 
-    def _keep_decoded(self, subkey: bytes, element: Any, content: bytes | None) -> None:
+    def _keep_decoded(self, position: Any, element: Any, content: bytes | None) -> None:
         self._remaining_bytes -= _DECODED_OVERHEAD_BYTES + len(content or b"")
         if self._remaining_bytes < 0:
-            subkeys = [each for each, entry in self._decoded.items() if not _is_referenced(entry)]
-            self._store_decoded({each: self._decoded.pop(each) for each in subkeys})
+            positions = [each for each, entry in self._decoded.items() if not _is_referenced(entry)]
+            self._store_decoded({each: self._decoded.pop(each) for each in positions})
             self._remaining_bytes = MAX_DECODED_BYTES + _DECODED_OVERHEAD_BYTES * len(self._decoded)
-        self._decoded[subkey] = element, content
+        self._decoded[position] = element, content
 
-    def _store_decoded(self, decoded: dict[bytes, tuple[Any, bytes | None]]) -> None:
-        codec, tree = self._type.codec, self._tree
+    def _store_decoded(self, decoded: dict[Any, tuple[Any, bytes | None]]) -> None:
+        codec = self._type.codec
         contents = codec.encode_values([element for element, _ in decoded.values()])
-        for (subkey, (_, original)), content in zip(decoded.items(), contents, strict=True):
+        for (position, (_, original)), content in zip(decoded.items(), contents, strict=True):
             if content == original:
                 continue
             if self._type.ttl_ms:
-                time_ms = decode_time_ms(stored) if (stored := tree.get_value(subkey)) else self._start_ttl()
+                time_ms = decode_time_ms(stored) if (stored := self._get_content(position)) else self._start_ttl()
                 # An element in an earlier encoding has not changed.
                 if original is None or codec.encode_values([codec.decode_value(original)]) != [content]:
                     time_ms = max(time_ms, self.time_ms)
                 content = encode_time_ms(time_ms) + content
-            tree.put_value(subkey, content)
+            self._put_content(position, content)
 
     def _start_ttl(self) -> int:
         """Return the time of a new element."""

@@ -1,4 +1,7 @@
-"""A key's state as a list. Its subkeys are consecutive integers from KeyHeader.first_index."""
+"""A key's state as a list. An element's position is its index plus KeyHeader.first_index, and gives its subkey.
+
+The last elements are in KeyHeader.tail, and the first ones leave the tree in runs. A queue thus rarely changes a page.
+"""
 
 import operator
 from collections.abc import Iterable, MutableSequence
@@ -6,8 +9,13 @@ from typing import Any, TypeVar, overload
 
 from streamscale.engine.collections.elements import Collection, decode_time_ms
 from streamscale.engine.collections.subkeys import ELEMENT_PREFIX, encode_integer
+from streamscale.records.encoding import encode_value
 
 Element = TypeVar("Element")
+
+MAX_TAIL_BYTES, _MAX_TAIL_COUNT = 1024, 32
+# Deleted elements stay in the tree up to this number, and up to a fraction of the list's length.
+_MAX_DELETED_COUNT, _MAX_DELETED_FRACTION = 64, 1 / 4
 
 
 class ListState(Collection, MutableSequence[Element]):
@@ -28,14 +36,13 @@ class ListState(Collection, MutableSequence[Element]):
     def __getitem__(self, index: int | slice) -> Element | list[Element]:
         if isinstance(index, slice):
             return [self[each] for each in range(*index.indices(len(self)))]
-        subkey = self._encode_index(self._validate_index(index))
-        is_decoded = subkey in self._decoded  # It may not be in the tree yet.
-        element: Element = self._read_element(subkey, b"" if is_decoded else self._tree.get_value(subkey) or b"")
+        position = self._find_position(index)
+        element: Element = self._read_element(position, self._get_content(position) or b"")
         return element
 
     def __setitem__(self, index: Any, element: Any) -> None:
         if not isinstance(index, slice):
-            self._write_element(self._encode_index(self._validate_index(index)), element)
+            self._write_element(self._find_position(index), element)
             return
         elements, indexes = list(element), range(*index.indices(len(self)))
         if indexes.step == 1:
@@ -49,7 +56,7 @@ class ListState(Collection, MutableSequence[Element]):
 
     def __delitem__(self, index: int | slice) -> None:
         if not isinstance(index, slice):
-            self._close_gap(self._validate_index(index), 1)
+            self._close_gap(self._find_position(index) - self._header.first_index, 1)
         elif (indexes := range(*index.indices(len(self)))).step == 1:
             self._close_gap(indexes.start, len(indexes))
         else:
@@ -65,8 +72,13 @@ class ListState(Collection, MutableSequence[Element]):
         return [*self, *other]
 
     def append(self, value: Element) -> None:
-        self._write_element(self._encode_index(self._header.length), value)
-        self._header.length += 1
+        header = self._header
+        content = encode_value(value) if type(value) is self._type.scalar_type else b""
+        if not content:
+            self._keep_decoded(header.first_index + header.length, value, None)
+        header.tail.append(content)
+        header.length += 1
+        self._limit_tail()
 
     def insert(self, index: int, value: Element) -> None:
         self[index:index] = [value]
@@ -83,60 +95,118 @@ class ListState(Collection, MutableSequence[Element]):
     def replace_elements(self, elements: Any) -> None:
         if not isinstance(elements, list | ListState):
             raise TypeError(f"a key's state has type {type(elements).__name__}; expected a ListState or a list")
-        self[:] = elements
+        elements = list(elements)
+        self.clear()
+        self.extend(elements)
 
     def expire_elements(self, limit_ms: int) -> None:
-        count, self._header.ttl_start_ms = 0, None
-        for _, content in self._tree.iterate_entries(self._encode_index(0), self._encode_index(len(self))):
-            if (time_ms := decode_time_ms(content)) > limit_ms:
-                self._header.ttl_start_ms = time_ms
+        header, count = self._header, 0
+        header.ttl_start_ms = None
+        while count < header.length:
+            if (time_ms := decode_time_ms(self._get_content(header.first_index + count) or b"")) > limit_ms:
+                header.ttl_start_ms = time_ms
                 break
             count += 1
         self._close_gap(0, count)
 
-    def _validate_index(self, index: int) -> int:
-        """Return the equivalent index that is not negative."""
-        length = self._header.length
-        if not -length <= operator.index(index) < length:
-            raise IndexError("list index out of range")
-        return index % length
+    def _get_content(self, position: int) -> bytes | None:
+        header = self._header
+        if (tail_index := position - header.first_index - header.length) >= -len(header.tail):
+            return header.tail[tail_index]
+        return self._tree.get_value(_encode_position(position))
 
-    def _encode_index(self, index: int) -> bytes:
-        return ELEMENT_PREFIX + encode_integer(self._header.first_index + index)
+    def _put_content(self, position: int, content: bytes) -> bool:
+        header = self._header
+        if (tail_index := position - header.first_index - header.length) >= -len(header.tail):
+            header.tail[tail_index] = content
+            self._limit_tail()
+        else:
+            self._tree.put_value(_encode_position(position), content)
+        return False
+
+    def _find_position(self, index: int) -> int:
+        header = self._header
+        if not -header.length <= operator.index(index) < header.length:
+            raise IndexError("list index out of range")
+        return header.first_index + int(index) % header.length
+
+    def _limit_tail(self) -> None:
+        if len(tail := self._header.tail) > _MAX_TAIL_COUNT or len(b"".join(tail)) > MAX_TAIL_BYTES:
+            self._store_tail(len(tail) - len(tail) // 4)
+
+    def _store_tail(self, count: int) -> None:
+        """Move the first count elements of the tail to the tree."""
+        header = self._header
+        for position, content in enumerate(header.tail[:count], header.first_index + header.length - len(header.tail)):
+            self._tree.put_value(_encode_position(position), content)
+        del header.tail[:count]
+
+    def _purge_deleted(self) -> None:
+        if (header := self._header).deleted_count:
+            self._delete_positions(header.first_index - header.deleted_count, header.first_index)
+            header.deleted_count = 0
+
+    def _delete_positions(self, start: int, end: int) -> None:
+        if end == start + 1:
+            self._tree.delete_value(_encode_position(start))
+        elif end > start:
+            self._tree.delete_range(_encode_position(start), _encode_position(end))
 
     def _open_gap(self, start: int, count: int) -> None:
         """Make room for count elements, which the caller must write."""
-        if start < len(self) - start:
+        header = self._header
+        self._store_tail(len(header.tail))
+        if start < header.length - start:
+            self._purge_deleted()
             self._move_elements(range(start), -count)
-            self._header.first_index -= count
+            header.first_index -= count
         else:
-            self._move_elements(range(len(self) - 1, start - 1, -1), count)
-        self._header.length += count
+            self._move_elements(range(header.length - 1, start - 1, -1), count)
+        header.length += count
 
     def _close_gap(self, start: int, count: int) -> None:
         """Delete count elements."""
         header = self._header
-        low, high = self._encode_index(start), self._encode_index(start + count)
+        low, high, tree_count = (
+            header.first_index + start,
+            header.first_index + start + count,
+            header.length - len(header.tail),
+        )
         if count == 1:
-            self._tree.delete_value(low)
             self._decoded.pop(low, None)
-        elif count:
-            self._tree.delete_range(low, high)
-            self._decoded = {subkey: each for subkey, each in self._decoded.items() if not low <= subkey < high}
-        if start < header.length - start - count:
-            self._move_elements(range(start - 1, -1, -1), count)
-            header.first_index += count
         else:
-            self._move_elements(range(start + count, header.length), -count)
+            self._decoded = {position: each for position, each in self._decoded.items() if not low <= position < high}
+        if not start:
+            del header.tail[: max(0, count - tree_count)]
+            header.first_index, header.deleted_count = high, header.deleted_count + count
+        elif start + count == header.length:
+            del header.tail[max(0, start - tree_count) :]
+            self._delete_positions(low, header.first_index + tree_count)
+        elif count:
+            self._store_tail(len(header.tail))
+            self._delete_positions(low, high)
+            if start < header.length - start - count:
+                self._purge_deleted()
+                self._move_elements(range(start - 1, -1, -1), count)
+                header.first_index += count
+            else:
+                self._move_elements(range(start + count, header.length), -count)
         header.length -= count
+        if header.deleted_count > min(_MAX_DELETED_COUNT, _MAX_DELETED_FRACTION * header.length):
+            self._purge_deleted()
         if not header.length:
             header.first_index, header.ttl_start_ms = 0, None
 
     def _move_elements(self, indexes: range, distance: int) -> None:
+        """The tail must be empty."""
         for index in indexes if distance else ():
-            source, target = self._encode_index(index), self._encode_index(index + distance)
-            if (content := self._tree.get_value(source)) is not None:
-                self._tree.delete_value(source)
-                self._tree.put_value(target, content)
+            source = self._header.first_index + index
+            if (content := self._tree.get_value(subkey := _encode_position(source))) is not None:
+                self._tree.delete_value(subkey)
+                self._tree.put_value(_encode_position(source + distance), content)
             if source in self._decoded:
-                self._decoded[target] = self._decoded.pop(source)
+                self._decoded[source + distance] = self._decoded.pop(source)
+
+
+def _encode_position(position: int) -> bytes:
+    return ELEMENT_PREFIX + encode_integer(position)

@@ -105,6 +105,12 @@ class MapState(Collection, MutableMapping[MapKey, MapValue]):
             else:
                 self._delete_element(subkey)
 
+    def _get_content(self, position: bytes) -> bytes | None:
+        return self._tree.get_value(position)
+
+    def _put_content(self, position: bytes, content: bytes) -> bool:
+        return self._tree.put_value(position, content)
+
     def _iterate_keys(self, reverse: bool) -> Iterator[MapKey]:
         for subkey, _ in self._tree.iterate_entries(ELEMENT_PREFIX, ELEMENTS_END, reverse):
             yield self._type.decode_key(subkey[1:])

@@ -64,6 +64,7 @@ class StoredPageCache(PageCache):
         self._changed_pages: dict[int, bytes] = {}
         self._new_addresses: set[int] = set()  # of the pages that have no row
         self._added_bytes = 0
+        self.read_count = 0
 
     @cached_property
     def has_slow_reads(self) -> bool:  # type: ignore[override]
@@ -80,6 +81,7 @@ class StoredPageCache(PageCache):
         return hashes[key_index] << 64 | tags[key_index]
 
     def read_page(self, address: int) -> bytes:
+        self.read_count += 1
         if page := self._changed_pages.get(address) or self._pages.get(address):
             return page
         try:

@@ -29,6 +29,8 @@ class KeyHeader(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     height: int = 0  # the number of levels below the root
     last_page_id: int = 0
     first_index: int = 0  # the subkey of a list's first element
+    tail: list[bytes] = []  # a list's last elements, which are not in the tree
+    deleted_count: int = 0  # the elements before first_index that are still in the tree
     ttl_start_ms: int | None = None  # of the value, or at most that of the element which expires next
     value: bytes = b""  # of an operator whose state is no collection
     timer_ms: int | None = None  # KeyContext.timer_ms

@@ -35,6 +35,7 @@ from streamscale.records.batch import Array, Key
 
 State = TypeVar("State")
 
+_MIN_READ_FRACTION = 1 / 4
 _LARGE_VALUE_BYTES = 1000  # the mean size from which a collection would be faster
 NO_TIMER_MS = 2**63 - 1
 NO_TIMER_FUNCTION = "the function set timer_ms or added to timers, but the operator has no on_timer function"
@@ -101,6 +102,7 @@ class StateType:
                 f"state type {declared_type!r} of operator {operator!r} cannot be stored: {error.__cause__ or error}"
             ) from error
         self.defaults = encode_defaults(plain_type)
+        self.reads_pages = True  # whether the latest batch did so for many keys; one that only appends does not
 
     def wrap_function(self, function: RecordFunction[Any], is_timer: bool = False) -> RecordFunction[Any]:
         """Return a function that also completes the changes of each call."""
@@ -172,7 +174,7 @@ class KeyStates:
         self.contexts: list[KeyContext[Any]] = list(map(KeyContext, state.keys.tolist(), values, *fields))
         for context, content in zip(self.contexts, self.contents, strict=True) if has_headers else ():
             self._decode_context(context, content)
-        if state_type.collection and self._pages.has_slow_reads:
+        if state_type.collection and state_type.reads_pages and self._pages.has_slow_reads:
             self._prefetch_pages(is_list=state_type.collection.collection_class.plain_class is list)
 
     def save_context(self, context: KeyContext[Any]) -> bytes:
@@ -202,6 +204,7 @@ class KeyStates:
         if not all(contents):
             state.delete(~(np.array(list(map(bool, contents))) | has_timer))
         self._pages.flush_pages()
+        self._type.reads_pages = self._pages.read_count >= _MIN_READ_FRACTION * len(state)
         self.write_s += time.monotonic() - start_s
 
     def clear_collections(self) -> None:
@@ -236,7 +239,7 @@ class KeyStates:
             return value
         tree.commit_changes()
         header = tree.header
-        if header.root == EMPTY_PAGE and header.ttl_start_ms is None and not header.has_records:
+        if header.root == EMPTY_PAGE and header.ttl_start_ms is None and not (header.length or header.has_records):
             return value
         header.value, header.timer_ms = value, None if context.timer_ms is None else int(context.timer_ms)
         return KEY_HEADER_PREFIX + _encode_header(header)

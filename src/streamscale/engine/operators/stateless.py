@@ -38,14 +38,9 @@ class RecordMapOperator(Operator):
         self.on_error = on_error
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
-        function, copy_emitted = self._function, step.copy_emitted
-        calls: dict[ResultKind, Callable[[Any], Any]] = {
-            "map": lambda record: copy_result(function(record)),
-            "flat_map": lambda record: copy_emitted(function(record)),
-            "filter": function,
-        }
+        copy_functions: dict[ResultKind, Callable[[Any], Any]] = {"map": copy_result, "flat_map": step.copy_emitted}
         step.save_input(records, self.on_error)
-        results = call_per_record(calls[self._result_kind], records, step, self.on_error)
+        results = call_per_record(self._function, records, step, self.on_error, copy_functions.get(self._result_kind))
         if inspect.iscoroutine(results[0]):
             raise TypeError("the function returned a coroutine; define it with `async def`")
         if self._result_kind == "filter" and inspect.isgenerator(results[0]):
@@ -54,16 +49,20 @@ class RecordMapOperator(Operator):
 
 
 def call_per_record(
-    function: Callable[[Any], Any], records: OrderedBatch, step: OperatorStep, on_error: ErrorPolicy
+    function: Callable[[Any], Any],
+    records: OrderedBatch,
+    step: OperatorStep,
+    on_error: ErrorPolicy,
+    copy: Callable[[Any], Any] | None = None,
 ) -> list[Any]:
-    """Return function's result for each record, or REJECTED."""
+    """Return function's result for each record, after copy if that is given, or REJECTED."""
     results: list[Any] = []
     # step.track_progress, inlined: resuming a generator costs as much as a small function does.
     get_time_s = time.monotonic
     due_s = step.progress_due_s
     for record in records.batch.to_records():
         try:
-            results.append(function(record))
+            results.append(copy(function(record)) if copy else function(record))
         except Exception as error:
             step.reject_record(error, on_error, records, len(results), record)
             results.append(REJECTED)

@@ -98,36 +98,32 @@ def _build_member_check(member: inspect.Type, enclosing_classes: tuple[type, ...
                 ),
             )
         case inspect.TupleType():
-            return tuple, _build_row_check(member.item_types, enclosing_classes)
+            length, check_fields = len(member.item_types), _build_fields_check([*member.item_types], enclosing_classes)
+            return tuple, lambda rows: countOf(map(len, rows), length) == len(rows) and check_fields(_concatenate(rows))
         case inspect.StructType() | inspect.DataclassType() | inspect.NamedTupleType():
             return member.cls, _build_instance_check(member, enclosing_classes)
     raise _UnsupportedTypeError
 
 
-def _build_row_check(field_types: Iterable[inspect.Type], enclosing_classes: tuple[type, ...]) -> TypeCheck:
-    """Return a check of tuples."""
+def _build_fields_check(field_types: list[inspect.Type], enclosing_classes: tuple[type, ...]) -> TypeCheck:
+    """Return a check of the concatenated fields of tuples or instances."""
     checks = [_build_union_check(each, enclosing_classes) for each in field_types]
-
-    def check_rows(rows: list[Any]) -> bool:
-        if countOf(map(len, rows), len(checks)) < len(rows):
-            return False
-        fields = _concatenate(rows)
-        return all(check(fields[index :: len(checks)]) for index, check in enumerate(checks))
-
-    return check_rows
+    if all(scalar_types := [_SCALARS.get(type(each)) for each in field_types]) and checks:
+        return lambda fields: list(map(type, fields)) == scalar_types * (len(fields) // len(checks))
+    return lambda fields: all(check(fields[index :: len(checks)]) for index, check in enumerate(checks))
 
 
 def _build_instance_check(member: Any, enclosing_classes: tuple[type, ...]) -> TypeCheck:
     cls, names = member.cls, [field.name for field in member.fields]
-    if not isinstance(cls, type) or cls in enclosing_classes or hasattr(cls, "__post_init__"):
+    if not isinstance(cls, type) or cls in enclosing_classes or hasattr(cls, "__post_init__") or not names:
         raise _UnsupportedTypeError
-    checks = [_build_union_check(field.type, (*enclosing_classes, cls)) for field in member.fields]
+    check_fields = _build_fields_check([field.type for field in member.fields], (*enclosing_classes, cls))
     has_dictionary = bool(cls.__dictoffset__)
     if isinstance(member, inspect.DataclassType):
         _validate_plain_dataclass(cls, names)
     elif has_dictionary or (isinstance(member, inspect.StructType) and member.cls.__struct_config__.omit_defaults):
         raise _UnsupportedTypeError
-    getters: list[Any] = list(map(itemgetter if has_dictionary else attrgetter, names))
+    get_fields: Any = (itemgetter if has_dictionary else attrgetter)(*names)
 
     def check_instances(instances: list[Any]) -> bool:
         if has_dictionary:
@@ -136,9 +132,9 @@ def _build_instance_check(member: Any, enclosing_classes: tuple[type, ...]) -> T
                 return False
         try:
             if isinstance(member, inspect.StructType):
-                fields = _concatenate(map(structs.astuple, instances))
-                return all(check(fields[index :: len(checks)]) for index, check in enumerate(checks))
-            return all(check(list(map(getter, instances))) for getter, check in zip(getters, checks, strict=True))
+                return check_fields(_concatenate(map(structs.astuple, instances)))
+            rows = map(get_fields, instances)
+            return check_fields(_concatenate(rows) if len(names) > 1 else list(rows))
         except (AttributeError, KeyError):  # a deleted field
             return False
 
