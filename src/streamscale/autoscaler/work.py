@@ -16,3 +16,5 @@ class GroupWork(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cpu_s: float  # the part of busy_s during which the thread ran on a core
     core_wait_s: float  # run queue time during the same tasks, which busy_s excludes
     has_hot_key: bool = False  # OperatorMetrics.hot_key is set for one of the group's operators
+    # Set by the agent: the share of the last second in which the node's host let it run.
+    host_speed: float = 1.0

@@ -31,9 +31,9 @@ def test_merged_metrics_separate_generations_and_carry_the_oldest_age():
     merger.add_report(0, build_report(2, age_s=3), now_s=9)
     merger.add_report(1, build_report(2), now_s=8)
     merger.add_report(2, build_report(1), now_s=10)
-    reports = merger.take_reports(now_s=10)
+    reports = merger.take_reports(now_s=10, host_speed=1.0)
     assert [(report.generation, report.operators["map"]) for report in reports] == [
         (1, OperatorMetrics(subtask_count=1)),
         (2, OperatorMetrics(subtask_count=2, age_s=4)),
     ]
-    assert merger.take_reports(now_s=11) == []
+    assert merger.take_reports(now_s=11, host_speed=1.0) == []

@@ -8,8 +8,9 @@ import pytest
 from streamscale import Job
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker import attempt, runtime, work_timer
-from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget, ThreadTimes
+from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.protocol.worker import EpochDone, MetricsReport
+from streamscale.thread_times import BusyClock, ThreadTimes
 from tests.support.workers import ListSource
 
 

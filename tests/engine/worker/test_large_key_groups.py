@@ -5,8 +5,8 @@ import numpy as np
 
 from streamscale import Job
 from streamscale.engine.worker import meter, runtime
-from streamscale.engine.worker.slot_budget import BusyClock
 from streamscale.protocol.worker import MetricsReport
+from streamscale.thread_times import BusyClock
 from tests.support.workers import ListSource
 
 

@@ -5,7 +5,8 @@ import time
 
 import pytest
 
-from streamscale.engine.worker import attempt, runtime, slot_budget
+from streamscale import thread_times
+from streamscale.engine.worker import attempt, runtime
 from streamscale.engine.worker.progress import read_current_operator
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.protocol.worker import MetricsReport, Prefetched, Progress
@@ -139,7 +140,7 @@ def test_failed_setup_names_its_operator_and_runs_again(start_workers):
 
 
 def test_worker_runs_without_schedstat(start_workers, monkeypatch, tmp_path):
-    monkeypatch.setattr(slot_budget, "_SCHEDSTAT_PATH", str(tmp_path / "absent"))
+    monkeypatch.setattr(thread_times, "_SCHEDSTAT_PATH", str(tmp_path / "absent"))
     harness = start_workers(define_job([("a", 0, 1)], lambda stream: stream), parallelism=1)
     harness.checkpoint()
     harness.checkpoint()

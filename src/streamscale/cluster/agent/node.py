@@ -12,6 +12,7 @@ from streamscale.cluster.agent.bundler import Bundler
 from streamscale.cluster.agent.coordinator_links import CoordinatorLink
 from streamscale.cluster.agent.deleted_files import DeletedFileHolder
 from streamscale.cluster.agent.epoch_reports import EpochReportCollector
+from streamscale.cluster.agent.host_speed import HostSpeedMeter
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.metrics import MetricsMerger
 from streamscale.cluster.agent.reservations import WorkerAccount, compute_worker_memory_bytes, sum_reservations
@@ -92,6 +93,7 @@ class Node:
         store: ObjectStore,
         tasks: asyncio.TaskGroup,
     ) -> None:
+        self.host_speed = HostSpeedMeter()
         self._node_id = node_id
         self._capacity = capacity
         self._launcher = launcher
@@ -287,7 +289,7 @@ class Node:
 
     def _send_due_metrics(self, job: _Job) -> None:
         now_s = asyncio.get_running_loop().time()
-        for report in job.metrics.take_reports(now_s) if job.metrics.is_due(now_s) else ():
+        for report in job.metrics.take_reports(now_s, self.host_speed.speed) if job.metrics.is_due(now_s) else ():
             report.worker_memory_bytes = self._compute_worker_memory_bytes(job)
             self._send_event(RelayedEvent(job.name, ALL_SLOTS, report))
 

@@ -80,6 +80,7 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
                 )
                 tasks.create_task(lower_worker_priority(node.list_workers, fork_client.server_pid, capacity.slot_count))
                 tasks.create_task(_send_heartbeats(node, links))
+                tasks.create_task(node.host_speed.run(lambda: bool(node.list_workers())))
                 await terminating.wait()
                 await _wait_until_drained(node, config.drain_timeout_s)
                 raise _DrainEndedError

@@ -1,12 +1,9 @@
-"""Measures a worker's busy time and keeps the total of a node's workers within its slots."""
+"""Keeps the total busy time of a node's workers within its slots."""
 
 import fcntl
 import os
 import struct
-import time
-from typing import NamedTuple
 
-_SCHEDSTAT_PATH = "/proc/thread-self/schedstat"
 _TIME = struct.Struct("d")
 # Idle time that a node can spend later.
 _MAX_CREDIT_S = 0.15
@@ -14,23 +11,6 @@ _MAX_CREDIT_S = 0.15
 _MAX_CHARGE_S = 1.5
 # Shorter work, and work that finds the file locked, is added to the next charge.
 _MIN_CHARGE_S = 0.01
-
-
-class ThreadTimes(NamedTuple):
-    busy_s: float  # stands still while the thread waits for a core
-    cpu_s: float
-    core_wait_s: float
-
-
-class BusyClock:
-    """Measures the thread that created it. Without schedstat, as in gVisor, waiting for a core counts as busy time."""
-
-    def __init__(self) -> None:
-        self._descriptor = os.open(_SCHEDSTAT_PATH, os.O_RDONLY) if os.access(_SCHEDSTAT_PATH, os.R_OK) else None
-
-    def read_times(self) -> ThreadTimes:
-        wait_s = 0.0 if self._descriptor is None else int(os.pread(self._descriptor, 80, 0).split()[1]) * 1e-9
-        return ThreadTimes(time.monotonic() - wait_s, time.thread_time(), wait_s)
 
 
 class SlotBudget:

@@ -4,7 +4,8 @@ import time
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.engine.worker.environment import WorkerEnvironment
-from streamscale.engine.worker.slot_budget import BusyClock, SlotBudget
+from streamscale.engine.worker.slot_budget import SlotBudget
+from streamscale.thread_times import BusyClock
 
 
 class WorkTimer:

@@ -38,10 +38,10 @@ class WorkCounters:
                 self._worker_counters[slot, name] = self._worker_counters.get((slot, name), 0.0) + growth
             hot_slot = slots[int(layout.hot_key_shares[is_member].argmax())] if members[0].hot_key else None
             elapsed_s = members[0].elapsed_s / len(slots)
-            for slot in dict.fromkeys(slots):
+            for slot, slowdown in dict(zip(slots, slowdowns.tolist(), strict=True)).items():
                 count, total_busy_s, total_cpu_s = self._worker_counters[slot, name].tolist()
                 wait_s = total_cpu_s * self._dataflow.table.cluster.core_wait_fraction
-                work.append(
-                    GroupWork(slot, name, elapsed_s, int(count), total_busy_s, total_cpu_s, wait_s, slot == hot_slot)
-                )
+                # A slowdown is modelled as steal time, which the agent measures.
+                times_s, host_speed = (total_busy_s, total_cpu_s, wait_s), min(1.0, 1 / slowdown)
+                work.append(GroupWork(slot, name, elapsed_s, int(count), *times_s, slot == hot_slot, host_speed))
         return work
