@@ -25,10 +25,9 @@ def test_store_that_left_after_a_return_frees_its_rows_once(cluster):
 
 
 def test_key_group_that_is_borrowed_again_survives_a_disk_that_fills_up(cluster, monkeypatch):
-    borrowers = np.where(cluster.owners == 0, 1, NO_BORROWER)
-    for each in (borrowers, np.full(KEY_GROUP_COUNT, NO_BORROWER), borrowers):
+    for lent_key_groups in ([0, 3], [], [0]):
         cluster.run_checkpoint(range(100))
-        cluster.shift_key_groups(each)
+        cluster.shift_key_groups(np.where(np.isin(range(KEY_GROUP_COUNT), lent_key_groups), 1, NO_BORROWER))
     monkeypatch.setattr(store, "_MIN_RETAINING_FREE_RATIO", math.inf)
     cluster.run_checkpoint(range(50))
     cluster.verify_state()
