@@ -13,7 +13,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 from benchmarks.store_brownout import BrownoutProxy
@@ -68,9 +68,9 @@ def main():
         try:
             environment = os.environ | server.environment
             if arguments.brownout:
-                brownout = BrownoutProxy(server.port)
+                brownout = stack.enter_context(closing(BrownoutProxy(server.port)))
                 stack.enter_context(brownout.degrade_store())
-                stack.callback(lambda: print(json.dumps({"store_request_count": brownout.request_count})))
+                stack.callback(lambda: print(json.dumps({"store_request_count": brownout.request_count.value})))
                 environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{brownout.port}"
             elif arguments.read_latency_ms or arguments.bandwidth_mb_s < math.inf:
                 proxy = TcpProxy(server.port, lambda: link.delay_chunk)

@@ -1,13 +1,14 @@
 """The system under test: three etcd members, MinIO, PostgreSQL, Kafka, two controllers and three coordinators."""
 
 import os
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.promise_check.disks import mount_disk
 from benchmarks.promise_check.network import ROLE_ENVIRONMENT, SERVICE_ADDRESS, create_network, get_address
 from benchmarks.promise_check.workload import INITIAL_PARTITION_COUNT, INPUT_TOPIC, NODE_DISK_MB, OUTPUT_TOPIC
+from benchmarks.store_brownout import BrownoutProxy
 from streamscale.cluster.config import NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
@@ -30,6 +31,7 @@ class Deployment:
     input_directory: Path
     output_directory: Path
     kafka: KafkaCluster | None = None
+    store_proxy: BrownoutProxy | None = None  # between the roles and MinIO
 
 
 class RoutedCluster(LocalCluster):
@@ -67,6 +69,7 @@ def start_deployment(directory):
         for server, stop in ((minio, minio.stop), (etcd, etcd.stop), (postgres, postgres.remove)):
             server.start()
             stack.callback(stop)
+        store_proxy = stack.enter_context(closing(BrownoutProxy(minio.port)))
         dsn = create_tables(postgres)
         allow_node_connections(dsn)
         kafka = stack.enter_context(KafkaCluster(directory / "kafka"))
@@ -75,7 +78,7 @@ def start_deployment(directory):
         options = LocalClusterOptions(
             metadata_url=etcd.url,
             store_url=minio.create_url(),
-            environment=ROLE_ENVIRONMENT,
+            environment=ROLE_ENVIRONMENT | {"AWS_ENDPOINT_URL": f"http://{SERVICE_ADDRESS}:{store_proxy.port}"},
             node_size=NODE_SIZE,
             max_nodes=7,
             controller_count=2,
@@ -83,4 +86,6 @@ def start_deployment(directory):
             time_scale=600,
         )
         cluster = stack.enter_context(RoutedCluster(directory / "cluster", options))
-        yield Deployment(cluster, etcd, minio, postgres, dsn, directory / "input", directory / "output", kafka)
+        yield Deployment(
+            cluster, etcd, minio, postgres, dsn, directory / "input", directory / "output", kafka, store_proxy
+        )

@@ -6,6 +6,8 @@ import shutil
 import subprocess
 from contextlib import contextmanager, suppress
 
+import psutil
+
 from benchmarks.promise_check.background import repeat_in_background
 
 CAPACITY_BYTES = 16 * 2**30
@@ -17,6 +19,28 @@ def mount_disk(directory):
     if not directory.is_mount():
         options = ["--mkdir", "--types", "tmpfs", "--options", f"size={CAPACITY_BYTES}"]
         subprocess.run(["mount", *options, "tmpfs", directory], check=True)
+
+
+def mount_freezable_disk(directory):
+    """A tmpfs cannot be frozen, so this disk is a file system in a sparse file."""
+    if not directory.is_mount():
+        image_path = directory.with_suffix(".img")
+        subprocess.run(["mkfs.ext4", "-q", image_path, f"{CAPACITY_BYTES >> 10}k"], check=True, capture_output=True)
+        subprocess.run(["mount", "--mkdir", "--options", "loop", image_path, directory], check=True)
+        image_path.unlink()
+
+
+def is_freezable(directory):
+    return any(each.mountpoint == str(directory) and each.fstype == "ext4" for each in psutil.disk_partitions(all=True))
+
+
+@contextmanager
+def freeze_disk(directory):
+    """Block every write. The shell thaws the disk when its input closes, so also if this process is killed."""
+    # On a directory that is no mount point, fsfreeze would freeze the file system around it.
+    script = 'mountpoint -q "$0" && fsfreeze --freeze "$0" && { read -r _; fsfreeze --unfreeze "$0"; }'
+    with subprocess.Popen(["sh", "-c", script, directory], stdin=subprocess.PIPE, start_new_session=True):
+        yield
 
 
 def resize_disk(directory, size_bytes):

@@ -24,6 +24,10 @@ FAULT_KINDS = [
     ("node", 18, (*PROCESS_ACTIONS, "wipe")),
     ("node", 22, (*ONE_WAY_ACTIONS, *STORE_ACTIONS, *LINK_ACTIONS, "partition-coordinators", "partition-postgres")),
     ("node", 21, ("slow", "full-disk", "corrupt-files")),
+    ("node", 12, ("terminate", "stalled-disk", "flap")),
+    ("coordinator", 4, ("terminate",)),
+    ("zone", 3, ("pause", "kill")),
+    ("minio", 2, ("brownout",)),
     ("coordinator", 18, PROCESS_ACTIONS),
     ("coordinator", 16, (*ONE_WAY_ACTIONS, *STORE_ACTIONS, *LINK_ACTIONS, "slow")),
     ("controller", 9, PROCESS_ACTIONS),
@@ -87,7 +91,8 @@ class FaultInjector:
     def inject_isolated_fault(self, index):
         kinds = random.Random(0).sample(ISOLATED_FAULT_KINDS, len(ISOLATED_FAULT_KINDS))
         role, action = kinds[index % len(kinds)]
-        target = self._choose_target(role, action)
+        if (target := self._choose_target(role, action)) is None:
+            return  # No node has the kind of disk that the fault needs.
         fault = Fault(role, action, target.name, time.time(), 0.0, is_isolated=True)
         target.apply()
         self._recording.faults.append(fault)
@@ -108,7 +113,7 @@ class FaultInjector:
                 time.sleep(max(0, due_s - time.monotonic()))
                 if phase := generator.choice((*RESCALE_PHASES, None)):
                     self._wait_for_phase(phase, due_s + gap_s)
-                if role == "everything":
+                if role in ("everything", "zone"):
                     self._undo_faults()
                 if target := self._choose_target(role, action):
                     fault = Fault(role, action, target.name, time.time(), 0.0)
@@ -161,7 +166,7 @@ class FaultInjector:
 
     def _choose_target(self, role, action):
         for name, future in list(self._active.items()):
-            if future.done() or name == "everything":
+            if future.done() or name in ("everything", "zone"):
                 self._active.pop(name).result()
         if role == "etcd-leader" and "etcd" in self._active:  # there may be no leader to find
             return None

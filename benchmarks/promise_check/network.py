@@ -13,7 +13,7 @@ import sys
 from contextlib import contextmanager
 from pathlib import Path
 
-from benchmarks.promise_check.disks import mount_disk
+from benchmarks.promise_check.disks import mount_disk, mount_freezable_disk
 from benchmarks.promise_check.shifts import LOG_PATH_VARIABLE, install_random_shifts
 from streamscale.scenario.bench.wrapping import build_preload_environment
 
@@ -24,6 +24,10 @@ GATEWAY_ADDRESS = "192.0.2.1"
 NAMESPACE_COUNT = 200
 # The first namespaces belong to the controllers and coordinators. Nodes use the others in rotation.
 PERMANENT_COUNT = 5
+# The disks of these namespaces can stall, and the others can fill up. Each of these takes a loop device.
+FREEZABLE_INDEXES = range(PERMANENT_COUNT, NAMESPACE_COUNT, 3)
+# Short enough that some drains are left to the coordinators.
+DRAIN_TIMEOUT_S = 6
 PROCESS_NAMES_PATH = Path("/run/process-names")
 SHIFT_LOG_PATH = Path("/run/shifts.jsonl")
 # A new namespace inherits these settings from the host.
@@ -96,7 +100,8 @@ def enter_role_namespace():
     spec = json.loads(spec_path.read_text())
     spec["config"]["access"].update(bind_host=format_address(index), advertise_host=format_address(index))
     if data_directory := spec["config"].get("data_directory"):
-        mount_disk(Path(data_directory))
+        (mount_freezable_disk if index in FREEZABLE_INDEXES else mount_disk)(Path(data_directory))
+        spec["config"]["drain_timeout_s"] = DRAIN_TIMEOUT_S
     spec_path.with_suffix(".new").write_text(json.dumps(spec))
     spec_path.with_suffix(".new").replace(spec_path)
 

@@ -1,18 +1,21 @@
 """Lists the possible targets of each kind of fault, with the functions that apply and undo it."""
 
+import json
+import os
 import random
 import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from typing import NamedTuple
 
 import psutil
 
-from benchmarks.promise_check.disks import corrupt_files, fill_disk
-from benchmarks.promise_check.network import SERVICE_ADDRESS, drop_packets, get_address
+from benchmarks.promise_check.background import repeat_in_background
+from benchmarks.promise_check.disks import corrupt_files, fill_disk, freeze_disk, is_freezable
+from benchmarks.promise_check.network import DRAIN_TIMEOUT_S, SERVICE_ADDRESS, drop_packets, get_address
 from benchmarks.promise_check.workload import INITIAL_PARTITION_COUNT
 from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT
 from streamscale.scenario.bench.fault_operations import get_member_operations, get_process_operations
@@ -21,6 +24,8 @@ SLOW_SPEED_RANGE = (0.1, 0.6)
 LOAN_TIMEOUT_S, INTERIM_TIMEOUT_S = 3, 8
 # From the start of a shift's epoch: before its transfers, during its reads of values, and after its checkpoint.
 SHIFT_DELAYS_S = (0, 0, 0.02, 0.1, 0.3, 1)
+ZONE_COUNT = 3
+FLAP_DOWN_S, FLAP_UP_S = 2.5, 2.0
 
 
 class Target(NamedTuple):
@@ -67,6 +72,10 @@ class TargetCatalog:
                 self._administrator.request_interim_assignment()
                 entry = self._shift_log.wait_for_loan(INTERIM_TIMEOUT_S, is_interim=True)
                 return self._list_loan_targets(role.removeprefix("interim-"), action, entry)
+            case "zone":
+                return [self._create_zone_target(action)]
+            case "minio" if action == "brownout":
+                return [create_context_target(role, self._deployment.store_proxy.degrade_store())]
             case "controllers":
                 return [combine_targets(role, self.list_targets("controller", action))]
             case "etcd-leader":
@@ -113,9 +122,28 @@ class TargetCatalog:
         targets = self.list_targets(action_role, action.removesuffix("-workers"))
         return [target for target in targets if target.name in names]
 
+    def _create_zone_target(self, action):
+        """Return a third of the nodes, a coordinator, the leading controller and etcd's leader."""
+        nodes = self.list_targets("node", action)[self._random.randrange(ZONE_COUNT) :: ZONE_COUNT]
+        coordinator = self._random.choice(self.list_targets("coordinator", action))
+        controller = max(self.list_targets("controller", action), key=self._get_election_time)
+        return combine_targets("zone", [*nodes, coordinator, controller, *self.list_targets("etcd-leader", action)])
+
+    def _get_election_time(self, controller):
+        lines = (self._cluster.directory.logs / f"{controller.name}.log").read_text(errors="replace").splitlines()
+        return max((json.loads(line)["time"] for line in lines if '"became the leader"' in line), default="")
+
     def _create_role_target(self, process, action):
-        if action == "full-disk":
-            return create_context_target(process.name, fill_disk(process.data_directory))
+        if action in ("full-disk", "stalled-disk"):
+            if is_freezable(process.data_directory) != (action == "stalled-disk"):
+                return None
+            apply_fault = fill_disk if action == "full-disk" else freeze_disk
+            return create_context_target(process.name, apply_fault(process.data_directory))
+        if action == "terminate":
+            _, restart_process = get_process_operations(self._cluster, process)["kill"]
+            return create_context_target(process.name, terminate_process(process, restart_process))
+        if action == "flap":
+            return create_context_target(process.name, repeat_in_background(partial(pause_process, process), FLAP_UP_S))
         if action == "corrupt-files":
             return Target(process.name, partial(corrupt_files, process.data_directory, self._random))
         if not action.startswith("partition"):
@@ -134,9 +162,9 @@ class TargetCatalog:
             "partition": [f"from {address}", f"to {address}"],
             "partition-outgoing": [f"from {address}"],
             "partition-incoming": [f"to {address}"],
-            "partition-store": [f"{to_service} {deployment.minio.port}"],
+            "partition-store": [f"{to_service} {deployment.store_proxy.port}"],
             # Requests on open connections take effect, but their responses are lost.
-            "partition-store-responses": [f"from {SERVICE_ADDRESS} sport {deployment.minio.port} to {address}"],
+            "partition-store-responses": [f"from {SERVICE_ADDRESS} sport {deployment.store_proxy.port} to {address}"],
             "partition-metadata": [f"{to_service} {url.split(':')[-1]}" for url in deployment.etcd.url.split(",")],
             "partition-postgres": [f"{to_service} {deployment.postgres.port}"],
             "partition-one-node": peers and [f"from {address} to {self._random.choice(peers)}"],
@@ -148,6 +176,26 @@ class TargetCatalog:
 def create_context_target(name, context_manager):
     stack = ExitStack()
     return Target(name, partial(stack.enter_context, context_manager), stack.close)
+
+
+@contextmanager
+def terminate_process(process, restart_process):
+    """Send SIGTERM, and SIGKILL after the grace period, as a service manager does."""
+    deadline_s = time.monotonic() + DRAIN_TIMEOUT_S + 1
+    with suppress(ProcessLookupError):
+        if pid := process.get_pid():
+            os.kill(pid, signal.SIGTERM)
+    yield
+    while process.is_running() and time.monotonic() < deadline_s:
+        time.sleep(0.1)
+    process.kill()
+    restart_process()
+
+
+def pause_process(process):
+    process.pause()
+    time.sleep(FLAP_DOWN_S)
+    process.resume()
 
 
 def list_workers(agent):

@@ -95,7 +95,7 @@ def measure_latencies(recording):
 def may_block_job(fault, job):
     """Return whether the documentation allows job to wait until fault ends."""
     return (
-        fault.role in ("minio", "everything")
+        (fault.role in ("minio", "everything") and fault.action != "brownout")
         or (fault.role, fault.action) == ("node", "full-disk")
         or (job == "pipeline" and (fault.role in ("postgres", "output") or fault.action == "partition-postgres"))
         or (fault.role.endswith("+node") and job == "large")  # its state may need a new node, and none can start
@@ -123,6 +123,7 @@ def measure_gaps(recording):
         for fault, end_s in list_isolated_faults(recording):
             start_s = fault.end_s if may_block_job(fault, job) else fault.start_s
             is_failover = fault.role in ("node", "coordinator") and not may_block_job(fault, job)
+            is_failover &= fault.action != "stalled-disk"  # which takes 6 s to detect
             limit_s = MAX_FAILOVER_GAP_S if is_failover else MAX_GAP_S
             gap_s = measure_gap(output.received_at_s, start_s, end_s)
             yield Gap(f"{fault.role} {fault.action}", job, start_s, gap_s, limit_s)
