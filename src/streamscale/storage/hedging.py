@@ -13,7 +13,7 @@ Result = TypeVar("Result")
 MIN_HEDGE_DELAY_S = 0.1
 _INITIAL_UNIT_LATENCY_S = 0.07
 # The second applies while repeats keep overtaking their requests, as during a brownout of the store.
-_MEDIAN_MULTIPLE, _WINNING_MEDIAN_MULTIPLE = 3.5, 1.25
+_MEDIAN_MULTIPLE, _WINNING_MEDIAN_MULTIPLE = 3.5, 2.0
 _MAX_COPY_COUNT = 4
 # Each request earns this fraction of its units for repeats, so an overloaded store gets at most that much more load.
 _HEDGES_PER_REQUEST = 0.05

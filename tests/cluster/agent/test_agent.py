@@ -34,7 +34,7 @@ class ScriptedCoordinator:
         self.store = open_object_store(str(directory / "store")).initialize()
         self.credentials = create_credentials(directory / "credentials")
         self.connection = None
-        self.events = []
+        self.events, self.status = [], None
         self._request_ids = itertools.count(1)
         self._slot_indexes = {}
 
@@ -42,7 +42,9 @@ class ScriptedCoordinator:
         if connection is not self.connection:
             self.connection, self.hello = connection, msgspec.msgpack.decode(frame, type=protocol.AgentHello)
         else:
-            self.events += msgspec.msgpack.decode(frame, type=protocol.NodeReport).events
+            report = msgspec.msgpack.decode(frame, type=protocol.NodeReport)
+            self.events += report.events
+            self.status = report.status or self.status
 
     def send_commands(self, *commands):
         self.connection.send([msgspec.msgpack.encode(protocol.NodeCommands(list(commands)))])
@@ -278,6 +280,27 @@ async def test_terminated_agent_exits_once_it_is_drained_or_at_its_timeout(start
             assert (await coordinator.set_workers("job")).addresses == addresses
             coordinator.send_commands(protocol.SetWorkers("job", 1, {}))
         await asyncio.wait_for(coordinator.agent, 60)
+
+
+async def test_agent_asks_jobs_to_leave_before_its_drain_ends(start_agent, monkeypatch):
+    monkeypatch.setattr("streamscale.cluster.agent.condition.VACATING_S", 3599.5)
+    async with start_agent(drain_timeout_s=3600) as coordinator:
+        await coordinator.set_workers("job")
+        signal.raise_signal(signal.SIGTERM)
+        await wait_until_async(lambda: coordinator.status and coordinator.status.is_vacating)
+        coordinator.send_commands(protocol.SetWorkers("job", 1, {}))
+        await asyncio.wait_for(coordinator.agent, 60)
+
+
+async def test_stalled_disk_is_reported_while_a_worker_waits_for_it(start_agent, monkeypatch):
+    monkeypatch.setattr("streamscale.cluster.agent.disk_monitor.STALL_TIMEOUT_S", 0.5)
+    monkeypatch.setattr("streamscale.cluster.agent.condition._BLOCKED_WORKER_SILENCE_S", 0.5)
+    async with start_agent() as coordinator:
+        await coordinator.set_workers("job", action="hang")
+        monkeypatch.setattr("streamscale.cluster.agent.disk_monitor.DiskMonitor._write_probe", lambda *_: None)
+        coordinator.start_checkpoint("job")
+        await wait_until_async(lambda: coordinator.status and coordinator.status.disk_error)
+        assert not coordinator.status.is_accepting
 
 
 async def test_failure_on_a_full_disk_is_a_fault_of_the_node(start_agent, monkeypatch):

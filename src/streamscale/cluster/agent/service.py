@@ -6,11 +6,12 @@ import secrets
 import shutil
 import signal
 from collections.abc import Iterator
-from contextlib import AsyncExitStack, closing, contextmanager, suppress
+from contextlib import AsyncExitStack, closing, contextmanager
 from pathlib import Path
 
 import structlog
 
+from streamscale.cluster.agent.condition import NodeCondition
 from streamscale.cluster.agent.coordinator_links import CoordinatorLinks
 from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.launcher import WorkerLauncher
@@ -56,6 +57,7 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
         tasks = asyncio.TaskGroup()
         launcher = WorkerLauncher(config, credentials, store, fork_client, directory)
         node = Node(config.node_id, capacity, launcher, store, tasks)
+        condition = NodeCondition(node, directory)
         listener = await serve_release_requests(
             credentials, access.bind_host, config.node_id, node.set_released, config.port
         )
@@ -63,7 +65,7 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
         address = format_address(access.advertise_host, listener.port)
         record = NodeRecord(config.node_id, address, capacity, instance_id=secrets.token_hex(8))
         links = CoordinatorLinks(
-            credentials, lambda: AgentHello(config.node_id, node.get_status(), record.address), node.handle_command
+            credentials, lambda: AgentHello(config.node_id, condition.get_status(), record.address), node.handle_command
         )
         terminating = asyncio.Event()
         if config.drain_timeout_s:
@@ -72,36 +74,29 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
             async with tasks:
                 tasks.create_task(fork_client.read_notices())
                 tasks.create_task(links.run(metadata))
-                tasks.create_task(keep_registered(metadata, record, terminating))
+                tasks.create_task(keep_registered(metadata, record, terminating, config.drain_timeout_s))
                 tasks.create_task(
                     watch_workers(
                         node.list_workers, fork_client.server_pid, capacity.memory_bytes, config.hang_timeout_s
                     )
                 )
                 tasks.create_task(lower_worker_priority(node.list_workers, fork_client.server_pid, capacity.slot_count))
-                tasks.create_task(_send_heartbeats(node, links))
+                tasks.create_task(_send_heartbeats(node, condition, links))
                 tasks.create_task(node.host_speed.run(lambda: bool(node.list_workers())))
                 await terminating.wait()
-                await _wait_until_drained(node, config.drain_timeout_s)
+                await condition.drain_node(config.drain_timeout_s)
                 raise _DrainEndedError
         except* _DrainEndedError:
             logger.info("agent exits after SIGTERM", worker_count=len(node.list_workers()))
 
 
-async def _send_heartbeats(node: Node, links: CoordinatorLinks) -> None:
+async def _send_heartbeats(node: Node, condition: NodeCondition, links: CoordinatorLinks) -> None:
     while True:
         await asyncio.sleep(HEARTBEAT_INTERVAL_S)
         node.queue_metrics()
         node.check_store()
-        links.send_heartbeats(node.get_status())
-
-
-async def _wait_until_drained(node: Node, timeout_s: float) -> None:
-    node.refuse_new_workers()
-    with suppress(TimeoutError):
-        async with asyncio.timeout(timeout_s):
-            while node.list_workers():
-                await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        condition.check_disk()
+        links.send_heartbeats(condition.get_status())
 
 
 @contextmanager

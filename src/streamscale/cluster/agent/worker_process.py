@@ -44,7 +44,7 @@ class WorkerProcess:
         # Set once either address or exit is known.
         self.start_finished = asyncio.Event()
         # Advanced by the watchdog, not read from a clock, so that a pause of the whole node is not a hang.
-        self._silence_s = 0.0
+        self.silence_s = 0.0
         self._was_stopped = False
         self._directory = directory
         self._on_event = on_event
@@ -64,8 +64,8 @@ class WorkerProcess:
 
     def add_silence(self, duration_s: float) -> float:
         """Return the total since the worker's last frame."""
-        self._silence_s += duration_s
-        return self._silence_s
+        self.silence_s += duration_s
+        return self.silence_s
 
     def kill_stopped(self) -> None:
         self._was_stopped = not self.is_killed
@@ -117,7 +117,7 @@ class WorkerProcess:
         return await asyncio.to_thread(self._describe_exit, await asyncio.shield(process.exit_code))
 
     def _handle_frame(self, _connection: Connection, frame: bytearray) -> None:
-        self._silence_s = 0.0
+        self.silence_s = 0.0
         if self.address:
             self._on_event(_event_decoder.decode(frame))
         else:

@@ -100,8 +100,10 @@ class CoordinatorCore:
 
     def prepare_for_losses(self, now_s: float) -> None:
         """Call it at each check of liveness, before its probes. Nodes that fail together take a few to be suspected."""
+        if self.nodes.liveness.has_unprobed_suspect():
+            return
         previous, self._suspect_ids = self._suspect_ids, self.nodes.liveness.get_unanswered_suspects()
-        if self._suspect_ids and self._suspect_ids != previous and not self.nodes.liveness.has_unprobed_suspect():
+        if self._suspect_ids and self._suspect_ids != previous:
             for job in self.jobs.values():
                 if not self._suspect_ids.isdisjoint(job.context.workers.reservations):
                     job.handle_suspected_nodes(self._suspect_ids, now_s)

@@ -138,7 +138,8 @@ class JobMachine:
 
     def handle_suspected_nodes(self, node_ids: set[str], now_s: float) -> None:
         """The job will probably have to leave node_ids within a few seconds."""
-        if isinstance(self.state, WithAttempt) and self.state.attempt.assignment is self.context.deployment.assignment:
+        generation = self.context.deployment.assignment.generation
+        if isinstance(self.state, WithAttempt) and self.state.attempt.assignment.generation == generation:
             self._retries.early_restore.start_preload(node_ids | self._retries.select_avoided_nodes(now_s), now_s)
 
     def handle_vacating_node(self, node_id: str, now_s: float) -> None:
@@ -148,7 +149,7 @@ class JobMachine:
             self._planned_stop = self._planned_stop or PlannedStop(f"node {node_id} is about to exit")
 
     def stop_for_handover(self, resume_at_s: float) -> None:
-        self._planned_stop = PlannedStop("the coordinator has kept the job that it stopped for a handover", resume_at_s)
+        self._planned_stop = PlannedStop("the job stopped for a handover to another coordinator", resume_at_s)
 
     def handle_hosted_workers(self, node_id: str) -> None:
         """A node reports workers of the job, which it may have kept through a pause or a partition."""
