@@ -7,6 +7,7 @@ import numpy as np
 
 from streamscale.engine.state.access import StateAccess
 from streamscale.engine.state.layout import Rows
+from streamscale.engine.state.lent_values import LenderError
 from streamscale.graph.key_groups import mix_integers
 from streamscale.storage.base import CorruptObjectError
 
@@ -22,7 +23,7 @@ _TYPICAL_PAGE_BYTES = 8192  # Most are smaller, which leaves room for changes be
 class PageStoreError(BaseException):
     """The store has failed inside a job's function. It is no Exception, so neither that nor a dead letter hides it."""
 
-    def __init__(self, cause: Exception) -> None:
+    def __init__(self, cause: BaseException) -> None:
         self.cause = cause
 
 
@@ -64,6 +65,7 @@ class StoredPageCache(PageCache):
         self._changed_pages: dict[int, bytes] = {}
         self._new_addresses: set[int] = set()  # of the pages that have no row
         self._added_bytes = 0
+        self._failure: BaseException | None = None
         self.read_count = 0
 
     @cached_property
@@ -87,8 +89,8 @@ class StoredPageCache(PageCache):
         try:
             if not (page := self._store.read_value(self._column, address >> 64, address * _TAG_MULTIPLIER & _TAG_MASK)):
                 raise CorruptObjectError("a page of a key's state is missing")
-        except Exception as error:
-            raise PageStoreError(error) from error
+        except (Exception, LenderError) as error:
+            raise self._record_failure(error) from error
         self._reserve_bytes(len(page))
         self._pages[address] = page
         return page
@@ -113,17 +115,23 @@ class StoredPageCache(PageCache):
             missing = missing[: MAX_CACHED_BYTES // _TYPICAL_PAGE_BYTES]
             try:
                 pages = self._store.read_bytes(self._column, self._find_rows(missing))
-            except Exception as error:
-                raise PageStoreError(error) from error
+            except (Exception, LenderError) as error:
+                raise self._record_failure(error) from error
             self._reserve_bytes(sum(map(len, pages)))
             self._pages.update(zip(missing, pages, strict=True))
 
     def flush_pages(self) -> None:
+        if self._failure:  # A bare except clause of the job has caught it.
+            raise PageStoreError(self._failure)
         changed, self._changed_pages, self._new_addresses = self._changed_pages, {}, set()
         if deleted := [address for address, page in changed.items() if not page]:
             self._store.delete(self._find_rows(deleted))
         if written := {address: page for address, page in changed.items() if page}:
             self._store.write_bytes(self._column, self._find_rows(list(written)), list(written.values()))
+
+    def _record_failure(self, error: BaseException) -> PageStoreError:
+        self._failure = error
+        return PageStoreError(error)
 
     def _reserve_bytes(self, size_bytes: int) -> None:
         self._added_bytes += size_bytes
@@ -132,8 +140,8 @@ class StoredPageCache(PageCache):
             if self._writes_early:
                 try:
                     self.flush_pages()
-                except Exception as error:
-                    raise PageStoreError(error) from error
+                except (Exception, LenderError) as error:
+                    raise self._record_failure(error) from error
 
     def _find_rows(self, addresses: list[int]) -> Rows:
         hashes = np.array([each >> 64 for each in addresses], np.uint64)
