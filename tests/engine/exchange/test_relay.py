@@ -37,3 +37,15 @@ def test_relays_at_least_halve_the_messages_of_a_medium_edge(sender_count, recei
     senders, receivers, _ = build_edge(sender_count, receiver_count)
     connections = list_connections(senders, receivers, build_relay_grid(senders, receivers))
     assert len(connections) <= sender_count * receiver_count / 2
+
+
+def test_receivers_with_small_shares_relay_nothing():
+    senders, receivers, equal_grid = build_edge(250, 440)
+    slow_receivers = [each for each in receivers if equal_grid.list_relayed_receivers(each)][:20]
+    grid = RelayGrid(senders, receivers, [0.5 if each in slow_receivers else 1.0 for each in receivers])
+    assert not any(map(grid.list_relayed_receivers, slow_receivers))
+    relays = {hop.address for sender in senders for hop in grid.list_hops(sender)}
+    forwarded_counts = Counter(each for relay in relays for each in grid.list_relayed_receivers(relay))
+    assert forwarded_counts == {receiver: grid.count_relays(receiver) for receiver in receivers}
+    before, after = list_connections(senders, receivers, equal_grid), list_connections(senders, receivers, grid)
+    assert len(before & after) > 0.75 * len(before)

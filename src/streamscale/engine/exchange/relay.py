@@ -1,7 +1,9 @@
 """Wide edges take two hops: which workers relay, and what a relay does. See journal/wide-rescale.md."""
 
 import math
+import statistics
 from collections import Counter
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +16,9 @@ from streamscale.engine.exchange.messages import Forwarded, Relayed
 MIN_RELAYED_WORKER_COUNT = 8
 # Messages and connections fall with the square root of this, and a relay's work grows in proportion to it.
 RECEIVERS_PER_RELAY = 4
+# A receiver with less than this fraction of the median share is on a slow node, or has other work. It relays only if
+# its whole column is like that.
+_MIN_RELAY_SHARE = 0.75
 
 
 class RelayHop(NamedTuple):
@@ -28,7 +33,9 @@ class RelayGrid:
     Both dimensions are powers of two, so adding or removing workers leaves most connections as they are.
     """
 
-    def __init__(self, senders: list[str], receivers: list[str]) -> None:
+    def __init__(self, senders: list[str], receivers: list[str], shares: Sequence[float] = ()) -> None:
+        """shares are the receivers' assigned ones, if they differ."""
+        min_share = _MIN_RELAY_SHARE * statistics.median(shares or [0.0])
         self._row_count = _round_to_power_of_two(math.sqrt(len(senders) / RECEIVERS_PER_RELAY))
         self._column_count = _round_to_power_of_two(len(receivers) / RECEIVERS_PER_RELAY / self._row_count)
         self._receivers = receivers
@@ -38,8 +45,9 @@ class RelayGrid:
             columns.setdefault(self._get_column(address), []).append(index)
         self._hops: dict[int, dict[int, RelayHop]] = {}  # by column, then by row
         for column, indexes in columns.items():
-            candidates = {self._get_row(receivers[index]): receivers[index] for index in indexes}
-            relays = {row: candidates.get(row, receivers[indexes[0]]) for row in row_sizes}
+            eligible = [index for index in indexes if shares and shares[index] >= min_share] or indexes
+            candidates = {self._get_row(receivers[index]): receivers[index] for index in eligible}
+            relays = {row: candidates.get(row, receivers[eligible[0]]) for row in row_sizes}
             sender_counts = Counter[str]()
             for row, address in relays.items():
                 sender_counts[address] += row_sizes[row]
@@ -73,10 +81,10 @@ def _round_to_power_of_two(value: float) -> int:
     return 1 << max(0, round(math.log2(value)))
 
 
-def build_relay_grid(senders: list[str], receivers: list[str]) -> RelayGrid | None:
+def build_relay_grid(senders: list[str], receivers: list[str], shares: Sequence[float] = ()) -> RelayGrid | None:
     """Return None if the edge between these addresses is narrow enough to be direct."""
     mean_count = 2 * len(senders) * len(receivers) / (len(senders) + len(receivers))
-    return RelayGrid(senders, receivers) if mean_count >= MIN_RELAYED_WORKER_COUNT else None
+    return RelayGrid(senders, receivers, shares) if mean_count >= MIN_RELAYED_WORKER_COUNT else None
 
 
 class Relay:

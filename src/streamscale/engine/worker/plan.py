@@ -69,7 +69,7 @@ class WorkerPlan:
         self._workers = {group: index_workers(slots) for group, slots in assignment.placement.items()}
         self._holders: dict[str, Holders] = {}  # of the groups that this worker runs or sends to
         routing, input_origins = plan_routing(job), _list_input_origins(job)
-        slot_shares = {
+        self._slot_shares = {
             group: get_slot_shares(slots, assignment.shares.get(group)) for group, slots in assignment.placement.items()
         }
         related_sources = find_related_sources(job)
@@ -83,7 +83,7 @@ class WorkerPlan:
                 subtasks = [subtask for subtask, worker in enumerate(assignment.placement[group]) if worker == slot]
                 owned = assignment.get_owned_mask(group, slot)
                 shares = dict.fromkeys(input_origins[name], 1 / len(input_origins[name]))
-                weight = len(receivers) * slot_shares[group][slot] or 1.0
+                weight = len(receivers) * self._slot_shares[group][slot] or 1.0
                 self._get_holders(group)
                 plans[name] = OperatorPlan(name, group, subtasks, owned, owned, "key" in routing[name], shares, weight)
                 plans[name].is_routed_evenly = "even" in routing[name]
@@ -188,7 +188,7 @@ class WorkerPlan:
             return None
         origins = [own_address] if mode == "local" else [self.addresses[worker] for worker in senders]
         targets = [own_address] if mode == "local" else [self.addresses[worker] for worker in receivers]
-        grid = build_relay_grid(origins, targets)
+        grid = build_relay_grid(origins, targets, [self._slot_shares[group][worker] for worker in receivers])
         if self._slot in receivers:
             message_count = grid.count_relays(own_address) if grid else len(origins)
             self.operators[operator_index].expected_message_count += message_count
