@@ -190,7 +190,15 @@ def test_flink_report_lists_the_job_with_its_saving(page, tmp_path):
 
 def test_dashboard_explains_the_saving_holds_and_an_overspent_budget_on_a_phone(page, tmp_path):
     hold = Hold("video", "spare_pool", "spike", 1_800_000_000, 6, 1_800_000_600)
-    basis = SavingBasis(period_s=86400, mean_node_count=6.2, mean_static_node_count=12, stated_slots=24)
+    basis = SavingBasis(
+        period_s=86400,
+        mean_node_count=6.2,
+        mean_static_node_count=12,
+        mean_static_slots=22,
+        mean_stated_slots=24,
+        mean_late_slots=2,
+        node_slot_count=2,
+    )
     with start_cluster(tmp_path, coordinator_count=0) as cluster:
         client = cluster.create_client()
         report = build_report(
@@ -205,6 +213,7 @@ def test_dashboard_explains_the_saving_holds_and_an_overspent_budget_on_a_phone(
         capacity = page.get_by_role("region", name="Capacity")
         expect(capacity).to_contain_text("last 24 h the cluster held 6.2 nodes on average")
         expect(capacity).to_contain_text("12.0: 24 slots that users stated")
+        expect(capacity).to_contain_text(re.compile(r"less 2 for .* fills 11.0 nodes of 2 slots. Memory, .* add 1.0"))
         expect(capacity).to_contain_text(re.compile(r"6 spare slots for job video.*Released at 2027-01-15 17:10:00"))
         expect(page.locator("td[data-title=Freshness]")).to_have_text("42 s")
         assert count_overflowing_elements(page) == 0

@@ -220,9 +220,15 @@ class SavingBasis(msgspec.Struct, kw_only=True, frozen=True):
     mean_node_count: float = 0.0
     mean_static_node_count: float = 0.0
     mean_static_slots: float = 0.0  # of all jobs, for the time in which each ran
+    # mean_static_slots is the sum of the first two, less the third: what jobs did not hold while they were late.
+    mean_stated_slots: float = 0.0
+    mean_measured_slots: float = 0.0
+    mean_late_slots: float = 0.0
+    node_slot_count: int = 1
     # The static allocations of the running jobs: those that users stated, and those derived from the measured load.
     stated_slots: float = 0.0
     measured_slots: float = 0.0
+    static_node_count: int = 0  # for their slots, memory and state
 
     @property
     def saving(self) -> float:

@@ -14,7 +14,8 @@ def format_summary(report: Report) -> str:
         "Node seconds": f"{report['node_seconds']:,.0f}",
         "Nodes": f"{mean_node_count:.1f} on average, {report['static_node_count']} if sized for the peak; "
         f"utilization {report['utilization']['mean']:.0%}",
-        "Freshness": f"within {freshness['target_s']:g} s for {freshness['within_target']:.2%} of the time; "
+        "Freshness": f"within {freshness['target_s']:g} s for {freshness['worst_job_within_target']:.2%} of the "
+        "time in the worst job; "
         f"p99 {freshness['p99_s']:.2f} s, maximum {freshness['max_s']:.2f} s",
         "Rescales": f"{rescales['count']}, and {rescales['migrations']} migrations; "
         f"longest pause {rescales['max_pause_s']:.2f} s",

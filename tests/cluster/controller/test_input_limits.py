@@ -6,12 +6,13 @@ import math
 import pytest
 
 from streamscale.cluster.api import TimelinePoint
-from streamscale.cluster.controller.saving import StaticAllocation, count_nodes, measure_saving
+from streamscale.cluster.controller.saving import StaticAllocation, measure_saving
 from streamscale.cluster.controller.timeline import Timeline
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.protocol.worker import JobProgram
+from streamscale.scheduler.demand import NodeCapacity
 from tests.support.cluster import start_cluster
 from tests.support.reported_jobs import GRAPH, send_request
 
@@ -35,8 +36,8 @@ def test_static_slots_are_limited(client, slots):
 def test_stored_static_slots_do_not_overflow_the_saving():
     fleet = Timeline()
     fleet.add_point(TimelinePoint(t_s=10, mean_node_count=1))
-    basis = measure_saving(fleet, [StaticAllocation(1e308, True, [(0, math.inf)])] * 2, 2, 10)
-    assert count_nodes(basis.stated_slots, 2) == basis.mean_static_node_count == 1e6
+    basis = measure_saving(fleet, [StaticAllocation(1e308, True, [(0, math.inf)])] * 2, NodeCapacity(2, 1, 1), 10)
+    assert basis.static_node_count == basis.mean_static_node_count == 1e6
 
 
 def test_change_must_leave_space_for_a_rescale_request(client):

@@ -7,6 +7,7 @@ import pytest
 from streamscale.cluster.api import TimelinePoint
 from streamscale.cluster.controller.saving import estimate_allocation, measure_saving
 from streamscale.cluster.controller.timeline import MAX_POINT_COUNT, Timeline
+from streamscale.scheduler.demand import NodeCapacity
 
 DAY_S = 86400
 
@@ -62,7 +63,7 @@ def record_day(get_rate, get_load, get_node_count):
 def test_saving_is_against_peak_demand(get_rate, get_node_count, stated, expected):
     job, fleet = record_day(get_rate, lambda hour: 0.075 * get_rate(hour), get_node_count)
     allocation = estimate_allocation(job, *stated, True, DAY_S)
-    assert measure_saving(fleet, [allocation], 1, DAY_S).saving == pytest.approx(expected, abs=0.01)
+    assert measure_saving(fleet, [allocation], NodeCapacity(1, 1, 1), DAY_S).saving == pytest.approx(expected, abs=0.01)
 
 
 @pytest.mark.parametrize("start_hour", [3, 11.9, 12, 12.1])
@@ -84,6 +85,6 @@ def test_deleted_job_counts_for_the_time_in_which_it_ran():
         estimate_allocation(deleted, 8, None, False, DAY_S),
         estimate_allocation(running, None, None, True, DAY_S),
     ]
-    basis = measure_saving(fleet, allocations, 2, DAY_S)
+    basis = measure_saving(fleet, allocations, NodeCapacity(2, 1, 1), DAY_S)
     assert (basis.mean_static_node_count, basis.saving) == pytest.approx((4, 0.75), abs=0.03)
     assert (basis.stated_slots, basis.measured_slots, basis.period_s) == pytest.approx((0, 2, DAY_S), rel=0.01)

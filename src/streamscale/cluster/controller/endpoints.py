@@ -23,7 +23,6 @@ from streamscale.cluster.controller.job_changes import (
     resolve_manual_parallelism,
 )
 from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
-from streamscale.cluster.controller.saving import count_nodes
 from streamscale.cluster.controller.status_reason import compute_busy_fractions, describe_lag_cause
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.records import JobRecord
@@ -75,7 +74,7 @@ def register_endpoint(method: str, path: str, *, is_private: bool = False) -> Ca
 async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
     """Get the fleet's totals."""
     now_s, statuses, fleet = time.time(), leader.list_job_statuses(), leader.archive.records[FLEET_NAME]
-    node_slot_count, spares = leader.driver.loop.settings.node_capacity.slot_count, leader.driver.loop.spare_status
+    spares = leader.driver.loop.spare_status
     node_counts = [point.node_count or 0 for point in fleet.timeline.points if point.t_s > now_s - DAY_S]
     basis = leader.saving_basis
     evaluated_at_s = min((job.evaluated_at_s for job in leader.table.jobs.values() if job.is_active), default=now_s)
@@ -89,7 +88,7 @@ async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
         reserved_slots=sum(status.reserved_slots for status in statuses if status.backend == "streamscale"),
         worst_freshness_s=get_worst_freshness_s(statuses),
         peak_node_count=max(node_counts, default=0),
-        static_node_count=count_nodes(basis.stated_slots + basis.measured_slots, node_slot_count),
+        static_node_count=basis.static_node_count,
         spare_slots=spares.ready_slots,
         spare_target_slots=spares.target_slots,
         spare_reason=spares.reason,

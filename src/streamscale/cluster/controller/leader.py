@@ -159,15 +159,24 @@ class Leader:
             allocations = list(records[FLEET_NAME].deleted_allocations)
             jobs = [(job, records[name].timeline) for name, job in self.table.jobs.items() if name in records]
             async for job, timeline in iterate_in_time_slices(jobs, 1 / STATIC_ESTIMATES_PER_S):
-                allocations.append(_estimate_job_allocation(job, timeline))
-            slot_count = self.driver.loop.settings.node_capacity.slot_count
-            self.saving_basis = measure_saving(records[FLEET_NAME].timeline, allocations, slot_count, time.time())
+                allocations.append(self._estimate_allocation(job, timeline))
+            capacity = self.driver.loop.settings.node_capacity
+            self.saving_basis = measure_saving(records[FLEET_NAME].timeline, allocations, capacity, time.time())
             await asyncio.sleep(1.0)
+
+    def _estimate_allocation(self, job: TrackedJob, timeline: Timeline) -> StaticAllocation:
+        settings, managed = job.record.settings, self.driver.loop.jobs.get(job.name)
+        record = self.archive.records.get(job.name)
+        demand = managed.demand if managed else (record and record.demand) or {}
+        utilization, target_s = settings.target_utilization, settings.freshness_target_s
+        return estimate_allocation(
+            timeline, job.record.static_slots, utilization, job.is_active, time.time(), target_s, demand
+        )
 
     def _retain_allocation(self, job: TrackedJob) -> None:
         """Keep a deleted job in the saving for the time in which it ran."""
         fleet, start_s = self.archive.records[FLEET_NAME], time.time() - DAY_S
-        allocation = _estimate_job_allocation(job, self.archive.records[job.name].timeline)
+        allocation = self._estimate_allocation(job, self.archive.records[job.name].timeline)
         fleet.deleted_allocations = [
             each for each in (*fleet.deleted_allocations, allocation) if each.spans_s and each.spans_s[-1][1] > start_s
         ]
@@ -246,11 +255,6 @@ class Leader:
                 if is_expired and await self.table.compare_and_swap(revision, replace(record, manual_parallelism=None)):
                     reason = f"The manual rescale could not be placed within {timeout_s:.0f} s."
                     self.archive.add_entry(name, create_entry(now_s, "refuse", reason))
-
-
-def _estimate_job_allocation(job: TrackedJob, timeline: Timeline) -> StaticAllocation:
-    utilization, target_s = job.record.settings.target_utilization, job.record.settings.freshness_target_s
-    return estimate_allocation(timeline, job.record.static_slots, utilization, job.is_active, time.time(), target_s)
 
 
 def get_worst_freshness_s(statuses: list[JobStatus]) -> float | None:

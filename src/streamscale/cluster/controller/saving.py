@@ -3,14 +3,17 @@
 import bisect
 import math
 from collections.abc import Callable, Iterable
-from itertools import accumulate, groupby
+from itertools import groupby
 
 import msgspec
 import numpy as np
+from numpy.typing import ArrayLike
 
 from streamscale.autoscaler.settings import DAY_S, DEFAULT_TARGET_UTILIZATION
 from streamscale.cluster.api import SavingBasis, TimelinePoint
 from streamscale.cluster.controller.timeline import Timeline
+from streamscale.graph.fitting import DISK_FILL_LIMIT
+from streamscale.scheduler.demand import JobDemand, NodeCapacity, get_worker_memory_bytes
 
 # A level that is not sustained for this fraction of a job's history, within this range, is an incident.
 INCIDENT_FRACTION = 0.05
@@ -24,8 +27,10 @@ class StaticAllocation(msgspec.Struct, frozen=True):
     slots: float
     is_stated: bool
     spans_s: list[tuple[float, float]]  # (start, end) of each time for which the job ran
-    lacked_slots: float = 0.0  # the stated slots that are left out of slots
+    lacked_slots: float = 0.0  # the mean that is left out of slots for the time in which the job was late
     span_slots: list[float] = []  # the slots in each of spans_s; if empty, each span has the mean, slots
+    memory_bytes: int = 0  # of its workers
+    state_bytes: int = 0
 
 
 def estimate_allocation(
@@ -35,33 +40,38 @@ def estimate_allocation(
     is_running: bool,
     now_s: float,
     freshness_target_s: float = math.inf,
+    demand: JobDemand | None = None,
 ) -> StaticAllocation:
     utilization = stated_utilization or DEFAULT_TARGET_UTILIZATION
 
+    def is_late(point: TimelinePoint) -> bool:
+        return (point.freshness_s or 0.0) > freshness_target_s
+
     def limit_load(point: TimelinePoint) -> TimelinePoint:
-        """Capacity that a lagging job lacked is no saving."""
-        if point.load_slots and (point.freshness_s or 0.0) > freshness_target_s:
+        """Load that a late job did not process sets no peak."""
+        if point.load_slots and is_late(point):
             served_slots = (point.reserved_slots or 0.0) * utilization
             return msgspec.structs.replace(point, load_slots=min(point.load_slots, served_slots))
         return point
 
-    if not stated_slots:
+    if stated_slots:
+        slots = min(stated_slots, MAX_STATIC_SLOTS)
+    else:
         served = Timeline(timeline.interval_s, list(map(limit_load, timeline.points)))
-        spans_s, _ = _split_spans(timeline, is_running, lambda _: 0.0)
-        return StaticAllocation(estimate_peak_load(served, now_s) / utilization, False, spans_s)
-    stated_slots = min(stated_slots, MAX_STATIC_SLOTS)
+        slots = estimate_peak_load(served, now_s) / utilization
 
     def count_slots(point: TimelinePoint) -> float:
-        return stated_slots if limit_load(point) == point else min(stated_slots, point.reserved_slots or 0.0)
+        """A job saves nothing while it is late or failing."""
+        return min(slots, point.reserved_slots or 0.0) if is_late(point) else slots
 
-    lacked = [
-        stated_slots - count_slots(point)
-        for point in timeline.points
-        if point.reserved_slots and point.t_s > now_s - DAY_S
-    ]
+    lacked = [slots - count_slots(each) for each in timeline.points if each.reserved_slots and each.t_s > now_s - DAY_S]
     lacked_slots = sum(lacked) / max(len(lacked), 1)
     spans_s, span_slots = _split_spans(timeline, is_running, count_slots)
-    return StaticAllocation(stated_slots - lacked_slots, True, spans_s, lacked_slots, span_slots)
+    memory_bytes = max(1, math.ceil(slots)) * get_worker_memory_bytes(demand) if demand else 0
+    state_bytes = sum([group.state_bytes for group in demand.values()]) if demand else 0
+    return StaticAllocation(
+        slots - lacked_slots, bool(stated_slots), spans_s, lacked_slots, span_slots, memory_bytes, state_bytes
+    )
 
 
 def _split_spans(
@@ -101,37 +111,48 @@ def estimate_peak_load(timeline: Timeline, now_s: float) -> float:
 
 
 def measure_saving(
-    fleet: Timeline, allocations: Iterable[StaticAllocation], node_slot_count: int, now_s: float
+    fleet: Timeline, allocations: Iterable[StaticAllocation], capacity: NodeCapacity, now_s: float
 ) -> SavingBasis:
     """Compare the last day's nodes with those for the jobs that ran at each time. Downtime counts for neither."""
     points = [point for point in fleet.points if point.t_s > now_s - DAY_S and point.mean_node_count]
-    times_s, slot_changes = [point.t_s for point in points], [0.0] * (len(points) + 1)
-    running_slots = {True: 0.0, False: 0.0}  # by StaticAllocation.is_stated
-    for allocation in allocations:
-        slots = min(max(allocation.slots, 0.0), MAX_STATIC_SLOTS)  # Releases before 0.5 stored any value.
-        for index, (start_s, end_s) in enumerate(allocation.spans_s):
-            span_slots = max(allocation.span_slots[index], 0.0) if allocation.span_slots else slots
-            slot_changes[bisect.bisect_left(times_s, start_s)] += span_slots
-            slot_changes[bisect.bisect_right(times_s, end_s)] -= span_slots
-            running_slots[allocation.is_stated] += min(slots + allocation.lacked_slots, MAX_STATIC_SLOTS) * (
-                end_s == math.inf
-            )
-    if not (sample_count := sum(point.sample_count for point in points)):
+    if not points:
         return SavingBasis()
-    node_sum = static_sum = slot_sum = 0.0
-    for point, slots in zip(points, accumulate(slot_changes[:-1]), strict=True):
-        node_sum += point.sample_count * max(point.mean_node_count or 0.0, 1.0)
-        static_sum += point.sample_count * max(count_nodes(slots, node_slot_count), 1)
-        slot_sum += point.sample_count * slots
+    # A row for each point, and a last one for the jobs that still run.
+    times_s = [*(point.t_s for point in points), math.inf]
+    rows, values = list[int](), list[tuple[float, ...]]()
+    for each in allocations:
+        # Releases before 0.5 stored any value.
+        slots = min(max(each.slots + each.lacked_slots, 0.0), MAX_STATIC_SLOTS)
+        span_slots = each.span_slots or [min(max(each.slots, 0.0), slots)] * len(each.spans_s)
+        sizes = (slots * each.is_stated, slots * (not each.is_stated), each.memory_bytes, each.state_bytes)
+        for (start_s, end_s), counted_slots in zip(each.spans_s, span_slots, strict=True):
+            rows += [bisect.bisect_left(times_s, start_s), bisect.bisect_right(times_s, end_s)]
+            values.append((*sizes, slots - max(counted_slots, 0.0)))
+    changes = np.zeros((len(times_s) + 1, 5))
+    np.add.at(changes, rows[::2], np.reshape(values, (-1, 5)))
+    np.subtract.at(changes, rows[1::2], np.reshape(values, (-1, 5)))
+    stated, measured, memory_bytes, state_bytes, late = changes[:-1].cumsum(axis=0).T.round(6)
+    late[-1] = 0.0
+    required_nodes = [
+        (stated + measured - late) / capacity.slot_count,
+        memory_bytes / capacity.memory_bytes,
+        state_bytes / (DISK_FILL_LIMIT * capacity.disk_bytes),
+    ]
+    node_counts = np.ceil(np.max(required_nodes, axis=0).round(6))
+
+    def compute_mean(point_values: ArrayLike) -> float:
+        return float(np.average(point_values, weights=[point.sample_count for point in points]))
+
     return SavingBasis(
-        period_s=times_s[-1] - times_s[0] + fleet.interval_s,
-        mean_node_count=node_sum / sample_count,
-        mean_static_node_count=static_sum / sample_count,
-        mean_static_slots=slot_sum / sample_count,
-        stated_slots=running_slots[True],
-        measured_slots=running_slots[False],
+        period_s=points[-1].t_s - points[0].t_s + fleet.interval_s,
+        mean_node_count=compute_mean([max(point.mean_node_count or 0.0, 1.0) for point in points]),
+        mean_static_node_count=compute_mean(np.maximum(node_counts[:-1], 1)),
+        mean_static_slots=compute_mean((stated + measured - late)[:-1]),
+        mean_stated_slots=compute_mean(stated[:-1]),
+        mean_measured_slots=compute_mean(measured[:-1]),
+        mean_late_slots=compute_mean(late[:-1]),
+        node_slot_count=capacity.slot_count,
+        stated_slots=float(stated[-1]),
+        measured_slots=float(measured[-1]),
+        static_node_count=int(node_counts[-1]),
     )
-
-
-def count_nodes(slots: float, node_slot_count: int) -> int:
-    return math.ceil(round(slots / node_slot_count, 6))

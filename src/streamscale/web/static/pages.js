@@ -44,14 +44,17 @@ function createBanner(key, tone, text) {
 }
 
 function describeSaving({ saving_basis: basis }) {
-  const endedSlots = basis.mean_static_slots - basis.stated_slots - basis.measured_slots;
+  const slotNodeCount = basis.mean_static_slots / basis.node_slot_count;
+  const otherNodeCount = basis.mean_static_node_count - slotNodeCount;
   const sources = [
-    basis.stated_slots > 0 && `${formatCount(basis.stated_slots)} slots that users stated with --static-slots`,
-    basis.measured_slots > 0 && `${formatCount(basis.measured_slots)} slots for the sustained peak of the measured load`,
-    endedSlots >= 0.01 && `a mean of ${formatCount(endedSlots)} more slots for jobs that no longer run`,
+    basis.mean_stated_slots > 0 && `${formatCount(basis.mean_stated_slots)} slots that users stated with --static-slots`,
+    basis.mean_measured_slots > 0 && `${formatCount(basis.mean_measured_slots)} slots for the sustained peak of the measured load`,
   ].filter(Boolean).join(", and ");
+  const late = basis.mean_late_slots >= 0.01 ? `, less ${formatCount(basis.mean_late_slots)} for the time in which jobs were late or failing` : "";
   return `In the last ${formatDuration(Math.round(basis.period_s))} the cluster held ${basis.mean_node_count.toFixed(1)} nodes on average. ` +
-    `Without autoscaling it would have held ${basis.mean_static_node_count.toFixed(1)}${sources && `: ${sources}`}.`;
+    `Without autoscaling it would have held ${basis.mean_static_node_count.toFixed(1)}` +
+    (sources ? `: ${sources}${late}. That fills ${slotNodeCount.toFixed(1)} nodes of ${basis.node_slot_count} slots.` : ".") +
+    (sources && otherNodeCount >= 0.05 ? ` Memory, disks and whole nodes add ${otherNodeCount.toFixed(1)}.` : "");
 }
 
 function describeHold(hold) {
