@@ -424,14 +424,14 @@ def test_reclaimed_subtasks_return_only_once_the_cluster_has_capacity_for_them()
     assert len(cluster.get_slots("lagging")) == 6
 
 
-def test_only_changes_that_a_user_requires_may_overcommit_agents():
+def test_only_changes_that_a_user_requires_are_marked_as_required():
     cluster = start_cluster({"job": (2, 1.8), "other": (1, 0.9)}, max_nodes=2)
     cluster.set_decision("job", 3, 2.7)
     cluster.run_cycles(5)
     cluster.set_view(cluster.views["job"], settings=JobSettings(bounds={"events": Bounds(min_parallelism=6)}))
     cluster.set_decision("job", 6, 5.0)
     cluster.run_cycles(1)
-    assert [action.allow_cpu_overcommit for action in cluster.rescales if action.cause == "policy"] == [False, True]
+    assert [action.is_required for action in cluster.rescales if action.cause == "policy"] == [False, True]
 
 
 @pytest.mark.parametrize(("disk_bytes", "expected_parallelism"), [(400, 3), (4000, 1)])

@@ -52,7 +52,7 @@ def plan_drain(
         name: max(load - loads[name], 0.0) * planned_s
         for name, load in compute_loads(config.graph, replace(estimate, fetch_waits={}), rates).items()
     }
-    ratio = MAX_DRAIN_RATIO - max(1 - mean_load / max(sum(loads.values()), 1.0), 0.0)
+    ratio = get_max_drain_ratio(sum(loads.values()), mean_load)
     for name, capacity in capacities.items():
         max_load = min(capacity.get_max_load(), ratio * max(loads[name] / headroom.target_utilization, 2))
         spare_load = max_load / max(max_load * capacity.estimate.hot_share, 1.0) - loads[name]
@@ -67,14 +67,15 @@ def plan_drain(
     return Drain({name: each_s / drain_s for name, each_s in work_s.items()}, required_share, saturation)
 
 
-def forecast_drain_ratio(config: JobConfig, estimate: Estimate, headroom: Headroom, lag_s: float) -> float:
-    """Return the multiple of its steady slots that a stalled job will need once nodes that are requested now are ready.
+def get_max_drain_ratio(load: float, mean_load: float) -> float:
+    return MAX_DRAIN_RATIO - max(1 - mean_load / max(load, 1.0), 0.0)
 
-    The job is assumed to resume at once. The result is 1 if its headroom clears lag_s before that time.
-    """
-    speedup = headroom.saturation / headroom.target_utilization
-    remaining_s = lag_s - config.settings.freshness_target_s - estimate.get_lead_s(config) * (speedup - 1)
-    return min(max((1 + remaining_s / _get_planned_drain_s(config, estimate)) / speedup, 1.0), MAX_DRAIN_RATIO)
+
+def forecast_drain_ratio(config: JobConfig, estimate: Estimate, headroom: Headroom, lag_s: float) -> float:
+    """Return the multiple of its steady slots with which a job would clear a backlog of lag_s as planned."""
+    late_s = lag_s - config.settings.freshness_target_s
+    ratio = (1 + late_s / _get_planned_drain_s(config, estimate)) * headroom.target_utilization / headroom.saturation
+    return max(ratio, 1.0)
 
 
 def _get_planned_drain_s(config: JobConfig, estimate: Estimate) -> float:

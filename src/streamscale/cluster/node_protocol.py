@@ -54,7 +54,7 @@ class SetWorkers(JobCommand):
 
     Starts missing workers, stops unlisted ones and deletes their local state, and replaces those that run
     another program or graph. Commands of one job take effect in order. The agent refuses, and changes nothing, if
-    a resource that the command increases would exceed the node's total, or if a released node would gain a worker.
+    memory or disk that the command increases would exceed the node's total, or if a released node would gain a worker.
     """
 
     workers: dict[int, WorkerSpec]
@@ -62,8 +62,8 @@ class SetWorkers(JobCommand):
     # Answered by WorkersSet. With 0 there is no reply and no refusal, and no worker is started or
     # replaced: the command only stops unlisted workers and records the reservations of the others.
     request_id: int = 0
-    # True in recovery: running slowly on a full node is better than not running.
-    allow_cpu_overcommit: bool = False
+    # True if the job cannot run without these workers, as in a recovery. They start at once, even on a crowded node.
+    is_required: bool = False
     outline: GraphOutline | None = None  # of the graph that was submitted with program
 
 

@@ -25,7 +25,7 @@ class PlacementAction(msgspec.Struct, frozen=True):
     shares: Shares = {}
     node_speeds: dict[str, float] = {}  # of the nodes of placement, unless 1
     later_steps: list[WeightedPlacement] = []  # the rescales that complete a move in steps
-    allow_cpu_overcommit: bool = False  # the action is required even if its nodes lack free slots
+    is_required: bool = False  # the job starts, or a user requires the change
     is_drain: bool = False  # it moves the job off a node that is being drained
 
 

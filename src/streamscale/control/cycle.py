@@ -16,6 +16,7 @@ from streamscale.graph.assignment import Slot, get_node_ids
 from streamscale.scheduler.demand import JobDemand, WeightedPlacement, get_footprints, get_total_slots
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
+from streamscale.scheduler.steps import MAX_STEP_S
 
 # A cycle starts no search for another job once its searches have cost this much. The others follow in the next cycles.
 MAX_SEARCH_COST_S = 0.25
@@ -110,8 +111,16 @@ class Cycle:
 
     def get_interim_horizon_s(self, job: ManagedJob) -> float:
         """Return for how long a move on the ready nodes would serve job until its new nodes are due."""
-        waited_s = max(0.0, self.now_s - job.pending_since_s)
-        return max(0.0, abs(self.settings.node_startup_s - waited_s) - RESCALE_OVERHEAD_S)
+        nodes = map(self.ledger.nodes.__getitem__, self.pending[job.view.name].steps[-1].layout.node_ids)
+        requested_at_s = max([node.requested_at_s for node in nodes if not node.is_ready], default=None)
+        if requested_at_s is None:
+            return 0.0
+        # A node that is overdue is expected to take as long again.
+        return max(0.0, abs(requested_at_s + self.settings.node_startup_s - self.now_s) - RESCALE_OVERHEAD_S)
+
+    def get_max_interim_duration_s(self, job: ManagedJob) -> float:
+        """An interim move delays the pending one if it takes longer than estimated, so it gets a margin."""
+        return max(self.get_interim_horizon_s(job) / 3, MAX_STEP_S)
 
     def sum_available_slots(self, job: ManagedJob, may_wait: bool) -> float:
         """Return the capacity that other jobs leave on the ready nodes or, with may_wait, on max_nodes nodes."""
@@ -120,7 +129,9 @@ class Cycle:
         for node in self.ledger.nodes.values():
             if (node.is_ready or may_wait) and not node.is_cordoned:
                 own = node.footprints.get(job.view.name)
-                slots += max(0.0, node.final_free_slots + (own.final_slots if own else 0.0)) * node.speed
+                slots += (
+                    max(0.0, node.available_slots + (own.final_slots + own.waiting_slots if own else 0.0)) * node.speed
+                )
         return slots
 
     def list_jobs(self, node: LedgerNode) -> list[ManagedJob]:
@@ -151,7 +162,12 @@ class Cycle:
         job, speeds = self.jobs[name], self.ledger.speeds
         if placed := self.accepted.get(name) or self.pending.get(name):
             current = job.current if job.view.placement else placed.steps[-1]
-            self.ledger.set_footprints(name, get_footprints(current, placed.steps[-1], placed.move.demand, speeds))
+            footprints = get_footprints(current, placed.steps[-1], placed.move.demand, speeds)
+            if name not in self.accepted:
+                for node_id, held in job.get_footprints(speeds).items():
+                    if footprint := footprints.get(node_id):
+                        footprint.waiting_slots = max(0.0, held.final_slots - footprint.final_slots)
+            self.ledger.set_footprints(name, footprints)
         else:
             self.ledger.set_footprints(name, job.get_footprints(speeds))
 
@@ -212,5 +228,5 @@ class Cycle:
     def add_hypothetical_node(self) -> LedgerNode:
         self._new_node_ids.append(f"<new node {len(self._new_node_ids)}>")
         node = self.ledger.add_node(self._new_node_ids[-1], self.settings.node_capacity, is_ready=False)
-        node.is_hypothetical = True
+        node.is_hypothetical, node.requested_at_s = True, self.now_s
         return node

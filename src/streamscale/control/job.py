@@ -19,7 +19,6 @@ from streamscale.control.views import ClusterSettings, JobView
 from streamscale.control.work_comparison import WorkComparison
 from streamscale.graph.assignment import Slot, get_node_ids, get_parallelism, has_repeated_slot
 from streamscale.graph.fitting import count_subtasks_for_key_groups, count_subtasks_for_state, is_group_divisible
-from streamscale.graph.transfer import MAX_BUSY_FRACTION
 from streamscale.scheduler.demand import (
     Footprint,
     GroupDemand,
@@ -158,9 +157,8 @@ class ManagedJob:
         is_migration = all(group.parallelism == self.demand[name].parallelism for name, group in demand.items())
         # Beyond saturation the measured loads are unreliable, and levelling the reservations still helps.
         min_peak_load = self.min_peak_load if is_migration and self.min_peak_load < self.saturation_limit else 0.0
-        # The workers of a late job are saturated, whatever they reserve.
-        utilization = max(self._utilization, MAX_BUSY_FRACTION * self.autoscaler.is_late())
-        return Objective(demand, utilization, self.saturation_limit, speeds, self._transfer_slowdown, min_peak_load)
+        limit, slowdown = self.saturation_limit, self._transfer_slowdown
+        return Objective(demand, self._utilization, limit, speeds, slowdown, min_peak_load, self.autoscaler.is_late())
 
     def set_pending(self, is_pending: bool, now_s: float) -> None:
         self.pending_since_s = min(self.pending_since_s, now_s) if is_pending else math.inf

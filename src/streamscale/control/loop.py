@@ -224,6 +224,7 @@ class ControlLoop:
             absent_ids.discard(view.node_id)
             if (node := ledger.nodes.get(view.node_id)) is None:
                 node = ledger.add_node(view.node_id, view.capacity)
+                node.requested_at_s = view.requested_at_s
                 self._changed_jobs |= self._jobs_on_unknown_nodes
                 if not view.is_ready:
                     self.provisioner.retain_node(view.node_id, now_s)

@@ -10,6 +10,7 @@ from streamscale.control.views import ClusterSettings
 
 # A job gets the nodes for this multiple of its size at once. It covers MAX_DRAIN_RATIO: a backlog is certain.
 INITIAL_GROWTH_RATIO = 3.0
+_MAX_EXPONENT = 20.0  # no cluster is that much larger than a job
 
 
 class _Growth(NamedTuple):
@@ -29,22 +30,28 @@ class RequestLimiter:
 
     def count_postponed_nodes(self, jobs: Mapping[str, ManagedJob], settings: ClusterSettings, now_s: float) -> int:
         """Return how many of the nodes that urgent scale-ups need are not requested yet. Call it in every cycle."""
-        slots_per_node, cost_s = settings.node_capacity.slot_count, max(settings.node_startup_s, settings.min_billing_s)
+        slots_per_node = settings.node_capacity.slot_count
         growths, postponed_slots = {}, 0.0
         for name, job in jobs.items():
             if job.is_urgent and job.decision:
-                base_slots = max(sum(job.parallelism.values()), slots_per_node)
-                growths[name] = growth = self._growths.get(name) or _Growth(now_s, base_slots)
+                growths[name] = self._get_growth(job, settings, now_s)
                 needed_slots = sum(job.decision.get_parallelism().values())
-                initial_slots = INITIAL_GROWTH_RATIO * growth.base_slots
-                budget_s = compute_budget_s(now_s - growth.start_time_s)
-                if needed_slots > initial_slots and budget_s < cost_s * math.log(needed_slots / initial_slots):
-                    postponed_slots += needed_slots - initial_slots * math.exp(budget_s / cost_s)
+                postponed_slots += max(0.0, needed_slots - self.get_slot_limit(job, settings, now_s))
             elif name in self._growths and job.view.pending_placement:
                 growths[name] = self._growths[name]
         self._growths = growths
         return int(postponed_slots / slots_per_node)
 
+    def get_slot_limit(self, job: ManagedJob, settings: ClusterSettings, now_s: float) -> float:
+        """Return the most slots for which job may have requested nodes by now."""
+        growth, cost_s = self._get_growth(job, settings, now_s), max(settings.node_startup_s, settings.min_billing_s)
+        exponent = compute_budget_s(now_s - growth.start_time_s) / cost_s if cost_s else _MAX_EXPONENT
+        return INITIAL_GROWTH_RATIO * growth.base_slots * math.exp(min(exponent, _MAX_EXPONENT))
+
     def list_growing_jobs(self) -> list[str]:
         """Return the jobs whose urgent scale-ups wait for nodes or are in flight."""
         return list(self._growths)
+
+    def _get_growth(self, job: ManagedJob, settings: ClusterSettings, now_s: float) -> _Growth:
+        base_slots = max(sum(job.parallelism.values()), settings.node_capacity.slot_count)
+        return self._growths.get(job.view.name) or _Growth(now_s, base_slots)

@@ -12,7 +12,6 @@ from streamscale.scheduler.demand import compute_peak_worker_load
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
 from streamscale.scheduler.shares import MIN_RELATIVE_SHARE
-from streamscale.scheduler.steps import MAX_STEP_S
 
 
 class OverloadObserver:
@@ -97,9 +96,9 @@ class OverloadObserver:
             cycle, [Move(job, "overload", reason, job.get_planned_demand())], horizon_s
         )
         if name in cycle.pending and job.can_rescale(cycle.now_s) and not job.lacks_metrics:
-            horizon_s = min(horizon_s, interim_s := cycle.get_interim_horizon_s(job))
+            horizon_s = min(horizon_s, cycle.get_interim_horizon_s(job))
             if horizon_s:
-                move = Move(job, "overload", reason, job.demand, max_duration_s=max(interim_s, MAX_STEP_S))
+                move = Move(job, "overload", reason, job.demand, max_duration_s=cycle.get_max_interim_duration_s(job))
                 reconcile_moves(cycle, [move], horizon_s, may_wait=False)
         if not is_planned:
             self._job_horizons.back_off(name)

@@ -67,7 +67,7 @@ class Provisioner:
         """Add node requests and releases to plan, and remove the cycle's pending moves from the ledger."""
         settings, nodes, now_s, pool = cycle.settings, cycle.ledger.nodes, cycle.now_s, self.spare_pool
         node_slots = settings.node_capacity.slot_count
-        self.claims.update_claims(cycle)
+        self.claims.update_claims(cycle, self._request_limiter)
         spare_slots = {True: 0, False: 0}  # by LedgerNode.is_ready
         free_slots = 0.0
         for node in nodes.values():
@@ -80,12 +80,11 @@ class Provisioner:
         self._retained_until_s = {key: end_s for key, end_s in self._retained_until_s.items() if now_s < end_s}
         pool.update_target(cycle, has_spare_node)
 
-        new_node_count += max(0, round((self.claims.missing_slots - free_slots) / node_slots))
         names = [*self._urgent_jobs, *self._request_limiter.list_growing_jobs()]
         growing_jobs = {name: cycle.jobs[name] for name in names if name in cycle.jobs}
-        request_count += max(
-            new_node_count - self._request_limiter.count_postponed_nodes(growing_jobs, settings, now_s), 0
-        )
+        postponed_count = self._request_limiter.count_postponed_nodes(growing_jobs, settings, now_s)
+        claimed_count = round((self.claims.missing_slots - free_slots) / node_slots)
+        request_count += max(new_node_count - postponed_count, 0) + max(claimed_count, 0)
         request_count = min(request_count, max(0, settings.max_nodes - len(nodes)))
         while len(nodes) + request_count < settings.min_nodes or (
             sum(spare_slots.values()) < pool.target_slots and len(nodes) + request_count < settings.max_nodes

@@ -16,7 +16,6 @@ from streamscale.control.reconciler import has_placement, reconcile_moves
 from streamscale.graph.fitting import iterate_bottleneck_first
 from streamscale.scheduler.demand import GroupDemand, get_total_slots
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
-from streamscale.scheduler.steps import MAX_STEP_S
 
 _PARTIAL_MOVE_PRECISION = 0.01  # of the job's subtasks
 
@@ -101,7 +100,7 @@ def _plan_interim_move(cycle: Cycle, move: Move) -> None:
         bottleneck = min(current, key=lambda name: current[name] / move.demand[name].parallelism)
         partial = _find_partial_move(cycle, msgspec.structs.replace(move, max_load=1.0), may_wait=False)
         if partial and partial.demand[bottleneck].parallelism > current[bottleneck]:
-            max_duration_s = max(cycle.get_interim_horizon_s(job), MAX_STEP_S)
+            max_duration_s = cycle.get_max_interim_duration_s(job)
             reconcile_moves(cycle, [msgspec.structs.replace(partial, max_duration_s=max_duration_s)], may_wait=False)
 
 

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from streamscale.scheduler.demand import ROUNDING_TOLERANCE, NodeCapacity
+from streamscale.scheduler.demand import NodeCapacity
 
 
 class Reservation(msgspec.Struct, frozen=True, array_like=True):
@@ -13,15 +13,14 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True):
     disk_bytes: int = 0
 
 
-def find_refusal(
-    capacity: NodeCapacity, others: Reservation, held: Reservation, requested: Reservation, allow_cpu_overcommit: bool
-) -> str:
-    """Return why a job cannot replace held with requested while other jobs use others, or "" if it can."""
+def find_refusal(capacity: NodeCapacity, others: Reservation, held: Reservation, requested: Reservation) -> str:
+    """Return why a job cannot replace held with requested while other jobs use others, or "" if it can.
+
+    Slots are not checked. Too few only slow jobs down, and only the controller knows which moves are in flight.
+    """
     limits = {"memory_bytes": capacity.memory_bytes, "disk_bytes": capacity.disk_bytes}
-    if not allow_cpu_overcommit:
-        limits["cpu"] = capacity.slot_count
     for resource, limit in limits.items():
         amount, free = getattr(requested, resource), limit - getattr(others, resource)
-        if amount > max(getattr(held, resource), free) + ROUNDING_TOLERANCE:
-            return f"{resource}: {round(amount, 2)} requested, {round(max(free, 0), 2)} of {limit} free"
+        if amount > max(getattr(held, resource), free):
+            return f"{resource}: {amount} requested, {max(free, 0)} of {limit} free"
     return ""

@@ -65,9 +65,9 @@ def evaluate_placement(ledger: Ledger, weighted: WeightedPlacement, demand: JobD
     layout, loads = weighted.layout, compute_worker_loads(weighted, demand, ledger.speeds, math.inf)
     node_load = held_slots = 0.0
     for node_id, reserved_slots in zip(layout.node_ids, layout.sum_by_node(loads).tolist(), strict=True):
-        if (node := ledger.nodes.get(node_id)) and node.is_in_use:
-            node_load = max(node_load, (node.total.final_slots + reserved_slots) / node.capacity.slot_count)
-        elif node:
+        if (node := ledger.nodes.get(node_id)) and node.occupied_slots:
+            node_load = max(node_load, (node.occupied_slots + reserved_slots) / node.capacity.slot_count)
+        if node and not node.is_in_use:
             held_slots += node.capacity.slot_count
     crowded_load = float(loads.max(initial=node_load, where=layout.is_member.sum(axis=0) > 1))
     if ledger.speeds and len(loads):
@@ -142,7 +142,7 @@ class _Search:
                 yield from self._level_on_nodes(nodes, tried)
 
     def overloads_other_jobs(self, candidate: Candidate) -> bool:
-        """Such a move only passes the overload on, and the node's agent would refuse it."""
+        """Such a move only passes the overload on."""
         ledger, max_load = self._ledger, self._options.max_raised_load
         if candidate.peak_load <= max_load:
             return False
@@ -151,8 +151,8 @@ class _Search:
             candidate.weighted, candidate.weighted, self._demand, ledger.speeds
         ).items():
             node, held_slots = ledger.nodes[node_id], held[node_id].final_slots if node_id in held else 0.0
-            is_overloaded = node.total.final_slots + each.final_slots > max_load * node.capacity.slot_count
-            if node.is_in_use and is_overloaded and each.final_slots > held_slots + LOAD_TOLERANCE:
+            is_overloaded = node.occupied_slots + each.final_slots > max_load * node.capacity.slot_count
+            if node.occupied_slots and is_overloaded and each.final_slots > held_slots + LOAD_TOLERANCE:
                 return True
         return False
 
@@ -293,7 +293,7 @@ class _Search:
         tried.append(nodes)
         slot_count = sum(node.capacity.slot_count for node in nodes)
         # A scale-up's reservations are limited by its parallelism, so they are compared with slots of any speed.
-        usable_slots = max(capacity, sum(node.final_free_slots for node in nodes)) if options.is_scale_up else capacity
+        usable_slots = max(capacity, sum(node.available_slots for node in nodes)) if options.is_scale_up else capacity
         if not nodes or self._total_slots - usable_slots > (options.max_load + LOAD_TOLERANCE - 1) * slot_count:
             return
         self._ledger.search_cost_s += _LEVELLING_S + _LEVELLING_S_PER_SUBTASK * self._subtask_count
@@ -332,7 +332,7 @@ class _Search:
         return node.is_slow, not node.is_in_use, -(resident.state_bytes // SMALL_STATE_BYTES), -resident.final_slots
 
     def _sum_capacity(self, nodes: list[LedgerNode]) -> float:
-        return sum(max(0.0, node.final_free_slots) * self._get_speed(node) for node in nodes)
+        return sum(max(0.0, node.available_slots) * self._get_speed(node) for node in nodes)
 
     def _get_speed(self, node: LedgerNode) -> float:
         is_measured = node.node_id in self._resident or node.node_id in self._ledger.speeds or node.is_in_use
@@ -343,7 +343,7 @@ class _Search:
         worker_bytes = get_worker_memory_bytes(self._demand)
         return NodeResources(
             node.capacity.slot_count,
-            node.final_free_slots,
+            node.available_slots,
             (node.count_free_workers(worker_bytes) - resident.worker_count) * worker_bytes,
             node.free_bytes - resident.state_bytes,
             self._get_speed(node),

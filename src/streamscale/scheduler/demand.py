@@ -85,6 +85,7 @@ class Footprint(msgspec.Struct):
     final_slots: float = 0.0
     final_worker_count: int = 0
     memory_bytes: int = 0  # of worker_count workers
+    waiting_slots: float = 0.0  # beyond final_slots, which the job keeps using until the nodes for its move are ready
 
 
 def get_total_slots(demand: JobDemand) -> float:

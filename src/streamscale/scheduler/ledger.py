@@ -32,6 +32,7 @@ class LedgerNode:
     is_ready: bool = True
     is_cordoned: bool = False  # every subtask must leave it
     speed: float = 1.0
+    requested_at_s: float = 0.0
     is_hypothetical: bool = False  # not requested yet
     total: Footprint = field(default_factory=Footprint)
     footprints: dict[str, Footprint] = field(default_factory=dict)  # by job name
@@ -53,8 +54,17 @@ class LedgerNode:
         return self.capacity.slot_count - self.total.reserved_slots
 
     @property
+    def occupied_slots(self) -> float:
+        """The reservations once the rescales in flight have completed, but before any pending move has freed slots."""
+        return self.total.final_slots + self.total.waiting_slots
+
+    @property
+    def available_slots(self) -> float:
+        return self.capacity.slot_count - self.occupied_slots
+
+    @property
     def final_free_slots(self) -> float:
-        """The free slots once the rescales in flight have completed."""
+        """The free slots once the rescales in flight and the pending moves have completed."""
         return self.capacity.slot_count - self.total.final_slots
 
     @property
@@ -88,6 +98,7 @@ class LedgerNode:
         total.worker_count += sign * footprint.worker_count
         total.memory_bytes += sign * footprint.memory_bytes
         total.final_slots += sign * footprint.final_slots
+        total.waiting_slots += sign * footprint.waiting_slots
         total.final_worker_count += sign * footprint.final_worker_count
         if not total.worker_count:
             self.total = Footprint()  # discards the accumulated rounding error
@@ -153,12 +164,12 @@ class Ledger:
             self._job_footprints[job] = footprints
 
     def iterate_best_fit(self, min_free_slots: float, use_starting_nodes: bool) -> Iterator[LedgerNode]:
-        """Yield the indexed nodes that have min_free_slots, fullest first. The ledger must not change meanwhile."""
+        """Yield the nodes that have min_free_slots: ready ones, and fullest, first. The ledger must not change."""
         ranges = [
             map(index.__getitem__, range(bisect.bisect_left(index, (min_free_slots,)), len(index)))
             for index in self._get_indexes(use_starting_nodes)
         ]
-        return (self.nodes[key.node_id] for key in heapq.merge(*ranges))
+        return (self.nodes[key.node_id] for key in itertools.chain(*ranges))
 
     def iterate_emptiest_first(self, use_starting_nodes: bool) -> Iterator[LedgerNode]:
         keys = heapq.merge(*(reversed(index) for index in self._get_indexes(use_starting_nodes)), reverse=True)

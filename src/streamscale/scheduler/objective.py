@@ -7,6 +7,7 @@ import numpy as np
 
 from streamscale.graph.assignment import Slot
 from streamscale.graph.transfer import (
+    MAX_BUSY_FRACTION,
     MAX_PEER_COPY_BYTES,
     estimate_transfer_s,
 )
@@ -56,6 +57,7 @@ class Objective(NamedTuple):
     speeds: Mapping[str, float] = {}  # by node ID, unless 1
     transfer_slowdown: float = 1.0  # the measured duration of the job's transfers over the modelled one
     min_peak_load: float = 0.0  # no placement has less, although reservations, at most a slot per subtask, hide it
+    is_late: bool = False  # its running workers are saturated, whatever they reserve
 
     def price_overload(self, peak_load: float) -> float:
         """Return the price of a second in which the busiest worker or node is reserved to peak_load.
@@ -77,13 +79,14 @@ class Objective(NamedTuple):
         is_peer_copy = transfer.exchanged_bytes.max() <= MAX_PEER_COPY_BYTES
         worker_bytes = transfer.exchanged_bytes if is_peer_copy else transfer.received_bytes
         busy_fractions = np.zeros(len(worker_bytes))
-        busy_fractions[: transfer.pair.current_count] = compute_worker_loads(current, self.demand, self.speeds)
+        loads = compute_worker_loads(current, self.demand, self.speeds)
+        busy_fractions[: len(loads)] = np.maximum(loads * self.utilization, MAX_BUSY_FRACTION * self.is_late)
         # Only a worker that is busier than all those with more state can take the longest.
         order = (-worker_bytes).argsort()
         busiest = np.maximum.accumulate(busy_fractions[order])
         duration_s = estimate_transfer_s(float(transfer.pair.sum_by_node(worker_bytes).max()))
         for worker in order[np.diff(busiest, prepend=-1.0) > 0].tolist():
-            worker_s = estimate_transfer_s(worker_bytes.item(worker), busy_fractions.item(worker) * self.utilization)
+            worker_s = estimate_transfer_s(worker_bytes.item(worker), busy_fractions.item(worker))
             duration_s = max(duration_s, worker_s)
         return RESCALE_OVERHEAD_S + duration_s * self.transfer_slowdown
 

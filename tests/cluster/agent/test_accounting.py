@@ -10,20 +10,19 @@ def build_report(generation, **fields):
     return MetricsReport(1, generation, {"map": OperatorMetrics(subtask_count=1, **fields)})
 
 
-def test_reserved_cpu_is_held_until_the_new_generation_reports():
+def test_measured_state_raises_a_reservation():
     account = WorkerAccount()
-    account.record_metrics(build_report(1, max_busy_fraction=0.1))
-    account.set_reservation(Reservation(cpu=0.8, disk_bytes=10), is_new_request=True)
-    account.record_metrics(build_report(1, max_busy_fraction=0.1))
+    account.reservation = Reservation(cpu=0.8, disk_bytes=10)
+    account.record_metrics(build_report(1, state_bytes=5))
     assert account.get_usage() == Reservation(cpu=0.8, disk_bytes=10)
-    account.record_metrics(build_report(2, max_busy_fraction=0.3, state_bytes=50))
-    assert account.get_usage() == Reservation(cpu=0.3, disk_bytes=50)
+    account.record_metrics(build_report(2, state_bytes=50))
+    assert account.get_usage() == Reservation(cpu=0.8, disk_bytes=50)
 
 
 def test_overfull_node_accepts_a_request_that_increases_nothing():
     capacity, others, held = NodeCapacity(1, 100, 100), Reservation(1, 100, 100), Reservation(0.5, 50, 50)
-    assert find_refusal(capacity, others, held, Reservation(0.4, 50, 50), allow_cpu_overcommit=False) == ""
-    assert "disk_bytes" in find_refusal(capacity, others, held, Reservation(0.4, 50, 51), allow_cpu_overcommit=False)
+    assert find_refusal(capacity, others, held, Reservation(0.4, 50, 50)) == ""
+    assert "disk_bytes" in find_refusal(capacity, others, held, Reservation(0.4, 50, 51))
 
 
 def test_merged_metrics_separate_generations_and_carry_the_oldest_age():

@@ -138,11 +138,11 @@ async def test_reservations_cannot_exceed_the_node(start_agent):
     async with start_agent(size=NodeSize(slot_count=1, memory_mb=1000, disk_mb=1000)) as coordinator:
         held = {"cpu": 0.6, "memory_bytes": 600 << 20, "disk_bytes": 600 << 20}
         assert not (await coordinator.set_workers("first", **held)).refusal
-        for resource, amount in held.items():
-            assert resource in (await coordinator.set_workers("second", **{resource: amount})).refusal
+        for resource in ("memory_bytes", "disk_bytes"):
+            assert resource in (await coordinator.set_workers("second", **{resource: held[resource]})).refusal
         assert "1 slots" in (await coordinator.set_workers("second", (1,))).refusal
         assert (await coordinator.set_workers("second", overcommit=True, **held)).refusal
-        assert not (await coordinator.set_workers("second", overcommit=True, cpu=0.6)).refusal
+        assert not (await coordinator.set_workers("second", cpu=0.6)).refusal
         await coordinator.set_workers("first", ())
         assert not (await coordinator.set_workers("second", **held)).refusal
 

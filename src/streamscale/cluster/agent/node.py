@@ -193,7 +193,6 @@ class Node:
             others=sum_reservations(worker.account.get_usage() for worker in other_workers),
             held=sum_reservations(worker.account.reservation for worker in job.workers.values()),
             requested=sum_reservations(spec.reservation for spec in command.workers.values()),
-            allow_cpu_overcommit=command.allow_cpu_overcommit,
         )
 
     def _set_workers(self, job: _Job, command: SetWorkers) -> None:
@@ -208,7 +207,7 @@ class Node:
             if is_request and slot_index not in job.workers:
                 self._add_worker(job, slot_index, command)
             if slot_index in job.workers:
-                job.workers[slot_index].account.set_reservation(spec.reservation, is_request)
+                job.workers[slot_index].account.reservation = spec.reservation
         if is_request:
             self._tasks.create_task(self._reply_when_started(job.link, command, list(job.workers.values())))
 
@@ -229,7 +228,7 @@ class Node:
         self._jobs[job.name] = job
         # A job that moves keeps running meanwhile, but one that recovers does not.
         is_crowded = len(self._jobs) > CROWDED_WORKERS_PER_SLOT * self._capacity.slot_count
-        self._tasks.create_task(self._run_worker(job, worker, is_crowded and not command.allow_cpu_overcommit))
+        self._tasks.create_task(self._run_worker(job, worker, is_crowded and not command.is_required))
 
     def _has_queued_epochs(self) -> bool:
         working_count = sum(worker.has_long_epochs and not worker.is_between_epochs for worker in self.list_workers())

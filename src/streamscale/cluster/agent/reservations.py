@@ -18,31 +18,15 @@ class WorkerAccount:
         self.reservation = Reservation()
         self.memory_bytes = 0  # beyond that of the fork server
         self._state_bytes = 0
-        self._busy_fraction = 0.0
-        self._reported_deployment = (0, 0)
-        self._is_awaiting_load = True
-
-    def set_reservation(self, reservation: Reservation, is_new_request: bool) -> None:
-        self.reservation = reservation
-        self._is_awaiting_load = is_new_request or self._reported_deployment == (0, 0)
 
     def record_metrics(self, report: MetricsReport) -> None:
-        if not report.operators:
-            return
-        operators = report.operators.values()
-        self._state_bytes = sum(metrics.state_bytes for metrics in operators)
-        self._busy_fraction = sum(metrics.max_busy_fraction * metrics.subtask_count for metrics in operators)
-        if self._reported_deployment != (report.attempt, report.generation):
-            self._reported_deployment = (report.attempt, report.generation)
-            self._is_awaiting_load = False
+        if report.operators:
+            self._state_bytes = sum(metrics.state_bytes for metrics in report.operators.values())
 
     def get_usage(self) -> Reservation:
-        """Load falls at night without a rescale, so unused CPU is free once the reserved work has started."""
         reserved = self.reservation
         return Reservation(
-            reserved.cpu if self._is_awaiting_load else min(reserved.cpu, self._busy_fraction),
-            max(reserved.memory_bytes, self.memory_bytes),
-            max(reserved.disk_bytes, self._state_bytes),
+            reserved.cpu, max(reserved.memory_bytes, self.memory_bytes), max(reserved.disk_bytes, self._state_bytes)
         )
 
 

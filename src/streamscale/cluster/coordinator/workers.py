@@ -81,11 +81,11 @@ class WorkerSet:
         record: JobRecord,
         reservations: Reservations,
         min_attempts: Mapping[Slot, int],
-        allow_cpu_overcommit: bool,
+        is_required: bool,
     ) -> None:
         """Set the workers of the nodes in reservations, and leave other nodes as they are."""
         self._request_id += 1
-        if allow_cpu_overcommit:
+        if is_required:
             # A job whose workers grew before they failed must still be able to retry where it ran.
             reservations = {node_id: _limit_memory(node) for node_id, node in reservations.items()}
         self.unanswered_nodes, self.refusals, self.deployed_attempts = set(reservations), {}, {}
@@ -95,7 +95,7 @@ class WorkerSet:
             specs = {index: WorkerSpec(each, min_attempts.get(Slot(node_id, index), 0)) for index, each in node.items()}
             self._send_command(
                 node_id,
-                SetWorkers(self._job, attempt, specs, record.program, self._request_id, allow_cpu_overcommit, outline),
+                SetWorkers(self._job, attempt, specs, record.program, self._request_id, is_required, outline),
             )
 
     def retain_workers(self, attempt: int, reservations: Reservations) -> None:

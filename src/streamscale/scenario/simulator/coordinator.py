@@ -26,14 +26,12 @@ from streamscale.scenario.simulator.nodes import NodePool
 from streamscale.scenario.simulator.skew import get_key_group_weights
 from streamscale.scenario.simulator.topology import sum_by_index
 from streamscale.scenario.simulator.transfers import StateTransfer, TransferCost, estimate_cost, sum_by_node
-from streamscale.scheduler.admission import Reservation, find_refusal
 from streamscale.scheduler.demand import (
     WORKER_MEMORY_BYTES,
     GroupDemand,
     NodeCapacity,
     NodeResources,
     WeightedPlacement,
-    get_worker_slots,
 )
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 from streamscale.scheduler.recovery import find_state_overflow, place_lost_subtasks
@@ -288,33 +286,17 @@ class Coordinator:
         return cost.duration_s, dataflow.latency.get_switch_pause_s(job.index) + handover_s
 
     def _is_refused(self, job: RunningJob, action: PlacementAction) -> bool:
-        """Apply the coordinator's check of the disks, and the agents' checks of their slots."""
+        """Apply the coordinator's check of the disks."""
         current, resources = (
             WeightedPlacement(job.assignment.placement, job.assignment.shares),
             self._measure_resources(),
         )
         free_bytes = {node_id: node.free_disk_bytes for node_id, node in resources.items()}
-        if find_state_overflow(
-            current.placement, action.placement, self._sum_state_bytes(job), free_bytes, current.shares, action.shares
-        ):
-            return True
-        dataflow, layout = self._dataflow, self._dataflow.layout
-        loads = layout.sum_by_worker(dataflow.topology.sum_by_group(dataflow.loads), dataflow.get_record_shares())
-        is_own = layout.worker_jobs == job.index
-        own, others = (
-            sum_by_index(layout.worker_nodes, loads * mask, len(self._nodes.intervals)) for mask in (is_own, ~is_own)
-        )
-        target = WeightedPlacement(action.placement, action.shares)
-        demand = {
-            name: GroupDemand(len(slots), action.subtask_loads[name] * len(slots))
-            for name, slots in action.placement.items()
-        }
-        requested: dict[int, float] = defaultdict(float)  # by node index
-        for slot, load in get_worker_slots(target, demand).items():
-            requested[self._nodes.indexes[slot.node_id]] += min(1.0, load)
-        return any(
-            find_refusal(self._capacity, Reservation(others[index]), Reservation(own[index]), Reservation(load), False)
-            for index, load in requested.items()
+        state_bytes = self._sum_state_bytes(job)
+        return bool(
+            find_state_overflow(
+                current.placement, action.placement, state_bytes, free_bytes, current.shares, action.shares
+            )
         )
 
     def _measure_resources(self) -> dict[str, NodeResources]:

@@ -104,7 +104,7 @@ class Rescale:
         self._context = context
         self._attempt = attempt
         # On a full cluster, the controller starts a job on fewer slots than it reserves.
-        self._allow_cpu_overcommit = request.allow_cpu_overcommit or not self.record.old_parallelism
+        self._is_required = request.allow_cpu_overcommit or not self.record.old_parallelism
         self._size_report_epoch = attempt.request_load_report() if attempt else 0
         if attempt and mode == "live":
             attempt.shifts.prepare_rescale(target)
@@ -218,9 +218,7 @@ class Rescale:
                 new = node.get(index, Reservation())
                 node[index] = Reservation(new.cpu, old.memory_bytes, max(old.disk_bytes, new.disk_bytes))
         min_attempts = {slot: context.attempt for slot in self.target.get_slots() if slot not in context.workers}
-        context.workers.start_workers(
-            context.attempt, context.record, reservations, min_attempts, self._allow_cpu_overcommit
-        )
+        context.workers.start_workers(context.attempt, context.record, reservations, min_attempts, self._is_required)
         self._has_requested_workers = True
 
     def _update_record(self, **changes: Any) -> None:
