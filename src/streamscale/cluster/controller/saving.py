@@ -141,7 +141,7 @@ def measure_saving(
     node_counts = np.ceil(np.max(required_nodes, axis=0).round(6))
 
     def compute_mean(point_values: ArrayLike) -> float:
-        return float(np.average(point_values, weights=[point.sample_count for point in points]))
+        return float(np.average(np.asarray(point_values), weights=[point.sample_count for point in points]))
 
     return SavingBasis(
         period_s=points[-1].t_s - points[0].t_s + fleet.interval_s,
