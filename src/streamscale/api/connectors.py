@@ -56,6 +56,8 @@ class SourceBatch:
     append_times_ms: Array | None = None
     # Of each range: the offsets without records that the read passed in addition to the range's length.
     gap_counts: Sequence[int] = ()
+    # Of each range, or empty: a time before which its last record had not arrived, or 0. It makes freshness precise.
+    min_arrival_times_ms: Sequence[int] = ()
 
 
 class Source(ABC):

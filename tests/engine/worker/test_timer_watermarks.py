@@ -7,6 +7,7 @@ import pytest
 
 from tests.engine.worker.test_in_band_order import start_run
 from tests.engine.worker.test_total_order import MergedSource
+from tests.support.workers import WorkerFailedError
 
 pytestmark = pytest.mark.usefixtures("immediate_confirmation")
 SESSION_GAP_MS = 6000
@@ -91,3 +92,31 @@ def test_sorted_records_keep_their_order_under_a_new_key(start_workers, monkeypa
     run = start_run(start_workers, {name: rows[start::3] for start, name in enumerate("pqr")}, add_operators)
     run.run_until_unchanged()
     assert run.harness.output["output"]["all"][:48] == list(range(48))
+
+
+@pytest.mark.parametrize("catalog_time_ms", [1000, 99_000])
+def test_record_that_a_silent_partition_holds_in_a_sort_counts_as_delayed(start_workers, catalog_time_ms):
+    partitions = {"catalog": [("a", catalog_time_ms, "row")], "events": [("a", 100_000, "first")]}
+    run = start_run(start_workers, partitions, lambda stream: stream.sort_by_time("sort"))
+    run.run_until_unchanged()
+    assert run.get_hold_delay_s(1000) == 0
+    partitions["events"].append(("a", 120_000, "second"))
+    run.run_until_unchanged()
+    assert (run.get_hold_delay_s(3), run.get_hold_delay_s(1000)) == (3, 20)
+    partitions["catalog"].append(("a", 121_000, "row"))
+    run.run_until_unchanged()
+    assert run.get_hold_delay_s(1000) == 0
+
+
+@pytest.mark.parametrize("on_error", ["fail", "dead_letter"])
+def test_assigned_event_time_fails_the_job(start_workers, on_error):
+    def move_record(record, context):
+        context.time_ms += 1000
+        yield record
+
+    def add_operator(stream):
+        return stream.process("move", move_record, state=int, on_error=on_error)
+
+    run = start_run(start_workers, {"p": [("a", 1000, 1)]}, add_operator)
+    with pytest.raises(WorkerFailedError, match=r"assigned context\.time_ms, which is read-only"):
+        run.run_until_unchanged()

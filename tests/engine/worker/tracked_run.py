@@ -34,6 +34,9 @@ class TrackedRun:
             self.commit_checkpoint()
             unchanged_count = (unchanged_count + 1) * (len(self.cuts) == cut_count)
 
+    def get_hold_delay_s(self, now_s):
+        return self._tracker.watermarks.get_hold_delay_s(now_s)
+
     def has_partial_firing(self):
         return any(each.complete_time_ms < each.time_ms for cut in self.cuts for each in cut.watermarks.values())
 

@@ -22,6 +22,7 @@ from streamscale.connectors.active_parts import (
     write_call,
 )
 from streamscale.connectors.extras import require_extra
+from streamscale.connectors.files.directory_paths import resolve_directory
 from streamscale.connectors.files.file_cursors import FileCursors
 from streamscale.connectors.files.kept_files import SORT_EPOCH_SUFFIX, KeptFiles, PublishedFile, list_kept_term_ids
 from streamscale.connectors.rejections import InvalidValuesError, find_rejections
@@ -35,7 +36,7 @@ class FileSink(Sink):
     """A file is named after its part and appears atomically, so a repeated part changes nothing."""
 
     def __init__(self, directory: str | Path, suffix: str) -> None:
-        self._directory = Path(directory).expanduser().absolute()
+        self._directory = resolve_directory(directory)
         self._suffix = suffix
         self._cursors: dict[tuple[str, tuple[str, ...]], FileCursors] = {}  # by owner and current term ID
         self._kept_files: dict[tuple[str, ...], KeptFiles] = {}  # by prefix, current term ID and kept term IDs

@@ -13,6 +13,7 @@ import msgspec
 from streamscale.api.connectors import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
 from streamscale.api.context import SubmittedFile, get_context
 from streamscale.connectors.files.directory_listing import escape_name
+from streamscale.connectors.files.directory_paths import resolve_directory
 from streamscale.connectors.files.file_copies import matches_proof, may_be_refilled
 from streamscale.connectors.files.file_names import find_input_name, get_monthly_series, parse_partition_name
 from streamscale.connectors.files.followed_file import FollowedFile
@@ -37,7 +38,7 @@ class JsonLinesSource(JsonSource):
 
     def __init__(self, directory: str | Path, *, pattern: str | None = None, **options: Unpack[JsonOptions]) -> None:
         super().__init__(**options)
-        path = Path(directory).expanduser().absolute()
+        path = resolve_directory(directory)
         if path.is_file():
             raise InvalidInputError(
                 f"directory {str(directory)!r} is a file; pass its directory and pattern={path.name!r}"

@@ -147,6 +147,19 @@ class EventTimeTracker:
         """Return the lowest time up to which the series of partitions were read."""
         return min([self.series_times[each.series].latest_time_ms for each in partitions], default=None)
 
+    def find_unread_since_s(self, partition: Partition) -> float:
+        """Return a Unix time before which no unread record of partition arrived, or 0.
+
+        No poll sees the input of an outage arrive, but a record arrives after its event, and after its predecessors.
+        """
+        time_ms = partition.min_arrival_time_ms
+        if self._source.merges_by_event_time:
+            series = self.series_times[partition.series]
+            time_ms = series.get_confirmed_time_ms() - series.activity.clock_lead_ms
+        # A time after the poll that saw the next record is that of a fast clock.
+        is_plausible = bool(partition.unread_polls) and time_ms <= partition.unread_polls[0][1] * 1000
+        return max(partition.covered_at_s, time_ms / 1000 * is_plausible)
+
     def list_active_series(self, partitions: list[Partition]) -> list[SeriesTimes]:
         return [
             self.series_times[index] for index in {each.series for each in self.select_active_partitions(partitions)}

@@ -292,7 +292,7 @@ class SourceReader:
         """Return a Unix time before which no unread record arrived: 0 if none is known, None if all are read."""
         discoveries = self._list_discoveries() + [self._discovery] * self._is_discovery_delayed
         unread_times_s = [
-            each.covered_at_s
+            self._times.find_unread_since_s(each)
             for each in self.partitions
             if each.offset is None or each.get_unread_offsets() > 0 or each.name in self._blocked
         ]
@@ -492,6 +492,8 @@ class SourceReader:
             self._recent_offsets = _RECORD_SIZE_DECAY * self._recent_offsets + offset_count
             self._recent_records = _RECORD_SIZE_DECAY * self._recent_records + record_count
         partitions = [partition for partition, _ in ranges]
+        for partition, time_ms in zip(partitions, result.min_arrival_times_ms, strict=False):
+            partition.min_arrival_time_ms = time_ms or partition.min_arrival_time_ms
         assign_dead_letters(self._source, [offset_range for _, offset_range in ranges], result)
         self._times.add_records(partitions, result)
         return result

@@ -55,6 +55,7 @@ class Partition(msgspec.Struct, array_like=True):
     unread_polls: list[tuple[int, float]] = []  # (end offset, Unix time), oldest first
     recent_count: float = 0.0
     recent_rejected_count: float = 0.0
+    min_arrival_time_ms: int = 0  # see SourceBatch.min_arrival_times_ms
 
     def encode_state(self) -> bytes:
         return msgspec.msgpack.encode([getattr(self, name) for name in _StoredState.__struct_fields__])

@@ -65,7 +65,8 @@ class SyntheticSource(Source):
         partitions, starts, counts = np.array(rows, np.int64).reshape(-1, 3).T
         offsets, keys, times_ms, ids = generate_events(self._traffic, self._log, partitions, starts, counts)
         batch = Batch(keys, times_ms, build_columns(ids, ids, self._padding_word_count, self._is_per_record))
-        return SourceBatch(batch, offsets, counts, (starts + counts).tolist())
+        last_times_ms = (np.append(0, times_ms)[counts.cumsum()] * (counts > 0)).tolist()
+        return SourceBatch(batch, offsets, counts, (starts + counts).tolist(), min_arrival_times_ms=last_times_ms)
 
     def _build_log(self) -> None:
         self._pending_event_count = len(self._clock.pending_events)

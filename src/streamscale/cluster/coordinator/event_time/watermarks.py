@@ -5,6 +5,7 @@ their sources have not reached them. Otherwise their results would be late.
 """
 
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 import msgspec
 
@@ -14,10 +15,25 @@ from streamscale.cluster.coordinator.event_time.firing import FiringSchedule
 from streamscale.cluster.coordinator.event_time.idleness import SourceActivity
 from streamscale.graph.spec import JobGraph
 from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark, Watermarks
-from streamscale.protocol.worker import EpochDone, EpochWatermark, IdleRule, OriginReport, SourceTime, StartEpoch
+from streamscale.protocol.worker import (
+    DueRange,
+    EpochDone,
+    EpochWatermark,
+    IdleRule,
+    OriginReport,
+    SourceTime,
+    StartEpoch,
+)
 
 ACTIVITY_INDEX = -1  # under which a source's partition states have its SourceActivity
 _MIN_REPORTED_DELAY_S = 5.0
+
+
+class _Hold(NamedTuple):
+    """The records in a sort_by_time that the watermark of some partition has passed, but not that of the slowest."""
+
+    since_s: float  # since when there have been such records. It bounds the delay in a replay.
+    delay_ms: int  # by how much the highest watermark has passed the oldest
 
 
 class _SourceWatermark:
@@ -67,6 +83,7 @@ class WatermarkTracker:
         }
         self._idle_sources: dict[str, set[str]] = {}  # by operator: those that do not hold it back
         self._backlogged_origins: set[str] = set()
+        self._holds: dict[str, _Hold] = {}  # by sort_by_time operator
         self._ceilings: dict[str, FiringCeiling] = {}  # of the operators that have reported an in-band watermark
         # The first report removes the keyed operators that have no timers.
         self._schedules = {
@@ -103,9 +120,10 @@ class WatermarkTracker:
                 planned[name] = msgspec.structs.replace(planned[name], input_ms=flush_ms)
             if ceiling := self._ceilings.get(name):
                 watermark = ceiling.plan_epoch(get_firing_limit(name), name == firing_name, running_epoch_count)
-                planned[name] = msgspec.structs.replace(
-                    planned[name], ceiling=watermark, lookahead_ms=ceiling.lookahead_ms
-                )
+                lookahead_ms = ceiling.lookahead_ms
+                if self._graph.operators_by_name[name].holds_records:  # for get_hold_delay_s
+                    lookahead_ms = max(lookahead_ms, self._get_latest_ms(name) - schedule.input_ms)
+                planned[name] = msgspec.structs.replace(planned[name], ceiling=watermark, lookahead_ms=lookahead_ms)
             next_due_times_ms[name] = min([schedule.get_next_due_ms(), *(next_due_times_ms[each] for each in origins)])
             # A window's result precedes its due time by 1 ms.
             complete_times_ms[name] = max(self._get_output_ms(name), next_due_times_ms[name] - 2)
@@ -165,6 +183,8 @@ class WatermarkTracker:
             origin = total.origins.get(name, OriginReport())
             watermark, ranges = total.in_band_watermarks.get(name, start.watermarks[name]), total.due_ranges[name]
             schedule.add_report(watermark, ranges, origin.total_count, origin.backlog_count)
+            if name in total.in_band_watermarks and self._graph.operators_by_name[name].holds_records:
+                self._update_hold(name, watermark.input_ms, ranges, now_s)
             if name in total.in_band_watermarks:
                 if name not in self._ceilings:
                     self._ceilings[name] = FiringCeiling(self._graph.operators_by_name[name].window_size_ms, watermark)
@@ -202,6 +222,22 @@ class WatermarkTracker:
         """Return how far the lowest watermark of windows or timers trails the Unix time now_s, if there is one."""
         times_ms = {schedule.watermark.time_ms for schedule in self._schedules.values()} - {NO_WATERMARK_MS}
         return now_s - min(times_ms) / 1000 if times_ms else None
+
+    def get_hold_delay_s(self, now_s: float) -> float:
+        """Return for how long beyond max_delay_s a slower input has kept a record in sort_by_time."""
+        return max([min(each.delay_ms / 1000, now_s - each.since_s) for each in self._holds.values()], default=0.0)
+
+    def _update_hold(self, operator: str, input_ms: int, ranges: list[DueRange], now_s: float) -> None:
+        first_ms = min([each.first_ms for each in ranges if each.first_ms > input_ms], default=None)
+        previous, latest_ms = self._holds.pop(operator, None), self._get_latest_ms(operator)
+        if first_ms is not None and first_ms < latest_ms:
+            has_backlog = not self._backlogged_origins.isdisjoint(self._upstream_sources[operator])
+            since_s = previous.since_s if previous and not has_backlog else now_s
+            self._holds[operator] = _Hold(since_s, latest_ms - first_ms)
+
+    def _get_latest_ms(self, operator: str) -> int:
+        """Return the highest watermark of the partitions above operator."""
+        return max(self._activities[source].report.latest_ms for source in self._upstream_sources[operator])
 
     def _find_first_blocked_operator(self) -> str | None:
         """Return the operator for whose results the other in-band watermarks wait."""

@@ -1,0 +1,19 @@
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from streamscale.connectors import JsonLinesSink, JsonLinesSource, ParquetSink
+from streamscale.errors import InvalidInputError
+
+
+@pytest.mark.parametrize("create_connector", [JsonLinesSource, JsonLinesSink, partial(ParquetSink, columns={"a": int})])
+@pytest.mark.parametrize("directory", ["s3://bucket/events", Path("s3://bucket/events"), "file:///events"])
+def test_url_is_refused(create_connector, directory):
+    with pytest.raises(InvalidInputError, match=r"is a URL with the scheme '(s3|file)'"):
+        create_connector(directory)
+
+
+def test_path_with_a_colon_is_accepted(tmp_path):
+    (directory := tmp_path / "s3:" / "events").mkdir(parents=True)
+    assert JsonLinesSource(directory).list_partitions() == []
