@@ -7,6 +7,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 
 - [Forecasting the arrival rate without following noise](arrival-forecast.md)
 - [Functions that wait for a service](async-functions.md)
+- [One atomic write per part and destination](atomic-writes.md)
 - [One scale-up per backlog](backlog-drain.md)
 - [The baseline](baseline.md)
 - [Watermarks per operator, and firing within an epoch's budget](bounded-firing.md)
@@ -41,6 +42,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Window and timer results had another order in a replay: the third design](in-band-watermarks.md)
 - [One transition table for a job](job-states.md)
 - [JSON records are parsed a block at a time](json-parsing.md)
+- [Listing Kafka partitions with each poll](kafka-listing.md)
 - [Changed keys inherited state](key-comparison.md)
 - [Balancing key groups](key-group-balancing.md)
 - [Kubernetes](kubernetes.md)

@@ -48,7 +48,7 @@ def test_own_retry_with_other_values_writes_each_record_once(postgres_dsn, ids):
     run_sql(postgres_dsn, "CREATE TABLE events (id int, version int)")
     versions, publisher = iter(range(5)), create_publisher(FunctionSink(publish_with_retry), LINEAGE)
     assert (publish_ids(publisher, 1, *ids) or publisher.publish_next()) == 1
-    assert run_sql(postgres_dsn, "TABLE events") == [(1, 0)]
+    assert run_sql(postgres_dsn, "TABLE events") == [(1, 2)]
 
 
 def test_calls_that_differ_only_in_values_stall_until_their_keys_differ(postgres_dsn):
@@ -60,7 +60,7 @@ def test_calls_that_differ_only_in_values_stall_until_their_keys_differ(postgres
     run_sql(postgres_dsn, "CREATE TABLE events (version int)")
     keys, publisher = [1, 1], create_publisher(FunctionSink(publish_versions), LINEAGE)
     assert (publish_ids(publisher, 1, 1), publisher.publish_next()) == (None, None)
-    assert "the same keys but other values" in publisher.stall_reason
+    assert "either a retry or new rows" in publisher.stall_reason
     keys[1] = 2
     assert (publisher.publish_next(), run_sql(postgres_dsn, "TABLE events")) == (1, [(0,), (1,)])
 
@@ -94,24 +94,25 @@ def test_concurrent_calls_for_one_table_write_every_record(postgres_dsn):
 
 
 @pytest.mark.parametrize("lineage", [Lineage("id"), LINEAGE], ids=["initial", "a1"])
-def test_each_call_for_one_directory_writes_one_file(tmp_path, monkeypatch, lineage):
+def test_calls_for_one_directory_write_one_file(tmp_path, monkeypatch, lineage):
     class DividingSink(JsonLinesSink):
         def publish(self, part):
             for key in keys:
                 super().publish(select_key(part, key))
 
     def read_ids():
-        return [json.loads(path.read_text())["id"] for path in sorted(tmp_path.glob("*.jsonl"))]
+        paths = sorted(tmp_path.glob("*.jsonl"))
+        return [[json.loads(line)["id"] for line in path.read_text().splitlines()] for path in paths]
 
-    for epoch, keys in [(1, [1, 1, 2]), (1, [1, 2, 3]), (2, [4, 5])]:
+    for epoch, keys in [(1, [1, 1, 2, 3]), (1, [3, 2, 1]), (2, [4, 5])]:
         assert publish_ids(create_publisher(DividingSink(tmp_path), lineage), epoch, *sorted(set(keys))) == epoch
-    assert read_ids() == [1, 2, 3, 4, 5]
+    assert read_ids() == [[1, 2, 3], [4, 5]]
     monkeypatch.setattr(get_context(), "variables", {get_rewind_variable("output"): "initial,a1"})
     assert publish_ids(create_publisher(JsonLinesSink(tmp_path), lineage.enter_term("b2", 1)), 2, 6) == 2
-    assert read_ids() == [1, 2, 3, 6]
+    assert read_ids() == [[1, 2, 3], [6]]
 
 
-def test_restart_after_a_dead_letter_keeps_the_chunk_boundaries(object_store, postgres_dsn, monkeypatch):
+def test_restart_after_a_dead_letter_writes_the_other_chunks(object_store, postgres_dsn, monkeypatch):
     class ChunkedSink(PostgresSink):
         def publish(self, part):
             for start in range(0, len(part.batch), 2):
@@ -131,13 +132,14 @@ def test_restart_after_a_dead_letter_keeps_the_chunk_boundaries(object_store, po
         return job.publishers[0]
 
     monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "1"})
-    job, is_interrupted = PublishingJob(object_store, postgres_dsn), True
+    job, is_interrupted = PublishingJob(object_store, postgres_dsn), False
     job.epoch, job.workers[0][0]["output"] = 1, ChunkedSink(postgres_dsn, "chunks")
     run_sql(postgres_dsn, "CREATE TABLE chunks (id int CHECK (id > 0))")
     content = encode_batch(Batch.from_records([1] * 4, 0, [{"id": index} for index in range(4)]))
     reference = OutputRef(OutputInfo("output", 1, 0, 4, xxhash.xxh3_64_intdigest(content)), content)
     publisher = start_publisher()
     job.commit_dead_letters(wait_until(lambda: publisher.publish_next() or publisher.take_dead_letters(1)))
+    is_interrupted = True
     wait_until(lambda: publisher.publish_next() or "interrupted" in publisher.stall_reason)
     is_interrupted = False
     wait_until(start_publisher().publish_next)
@@ -224,24 +226,6 @@ def test_sink_that_constructs_its_part_publishes_lost_rows(object_store, postgre
     job.promote_replica()
     job.run_epochs(1)
     assert job.list_epochs() == [[1, 2, 3]] * 2
-
-
-def test_calls_for_disjoint_key_groups_run_concurrently(postgres_dsn):
-    class ParallelSink(Sink):
-        def publish(self, part):
-            def publish_key(key):
-                shard = select_key(part, key)
-                PostgresSink(postgres_dsn, "events").publish(dataclasses.replace(shard, key_groups=shard.batch.keys))
-
-            with ThreadPoolExecutor() as pool:
-                list(pool.map(publish_key, (1, 2)))
-
-    run_sql(postgres_dsn, "CREATE TABLE events (id int); CREATE TABLE counts (count int); CREATE SEQUENCE arrivals")
-    barrier = "FOR i IN 1..3000 LOOP EXIT WHEN (SELECT last_value FROM arrivals) = 2; PERFORM pg_sleep(0.01); END LOOP"
-    record_count = "INSERT INTO counts SELECT last_value FROM arrivals"
-    create_trigger(postgres_dsn, f"PERFORM nextval('arrivals'); {barrier}; {record_count}")
-    publish_ids(create_publisher(ParallelSink(), LINEAGE), 1, 1, 2)
-    assert run_sql(postgres_dsn, "TABLE counts") == [(2,), (2,)]
 
 
 def test_failover_between_two_calls_keeps_their_order(postgres_dsn):

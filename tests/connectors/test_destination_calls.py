@@ -51,7 +51,7 @@ def test_random_calls_and_failures_write_each_record_once(destination, thread_co
             result.result()
 
     (sink, read_ids), generator = destination, random.Random(0)
-    write_part, sink._publish_indexed_call = sink._publish_indexed_call, write_or_fail
+    write_part, sink.write_part = sink.write_part, write_or_fail
     publisher = create_publisher(FunctionSink(publish_selections), LINEAGE)
     for epoch in range(1, 11):
         is_published = publish_ids(publisher, epoch, *range(8 * epoch, 8 * epoch + 8))
@@ -92,7 +92,7 @@ def test_other_values_for_some_published_records_are_refused_in_every_retry(dest
     sink, read_ids = destination
     publisher = create_publisher(FunctionSink(publish_with_alert), LINEAGE)
     assert (publish_ids(publisher, 1, 1, 2), publisher.publish_next(), read_ids()) == (None, None, [1, 2])
-    assert "the same keys but other values" in publisher.stall_reason
+    assert "the same records with other values" in publisher.stall_reason
 
 
 def test_filtered_retry_of_a_built_batch_repeats_no_record(destination):
@@ -115,14 +115,21 @@ def test_dead_letters_that_move_the_chunk_boundaries_lose_no_row(postgres_dsn, m
 
     monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "1"})
     run_sql(postgres_dsn, "CREATE TABLE events (id int CHECK (id NOT IN (4, 6)), version int)")
-    publisher, letters = create_publisher(DividingSink(postgres_dsn, "events"), LINEAGE, lambda: None), []
+    publisher = create_publisher(DividingSink(postgres_dsn, "events"), LINEAGE, lambda: None)
     publish_ids(publisher, 1, *range(7))
-    for _ in range(2):
-        letters += [letter.record["id"] for letter in publisher.take_dead_letters(1)]
-        publisher.publish_next()
-    ids = [row[0] for row in run_sql(postgres_dsn, "TABLE events")]
-    assert (ids, letters) == (([0, 1, 2], []) if is_built else ([0, 1, 2, 3, 5], [4, 6]))
-    assert ("its index in the part is unknown" in publisher.stall_reason) == is_built
+    letters = [letter.record["id"] for letter in publisher.take_dead_letters(1)]
+    assert publisher.publish_next() == 1
+    assert ([row[0] for row in run_sql(postgres_dsn, "TABLE events")], letters) == ([0, 1, 2, 3, 5], [4, 6])
+
+
+def test_rejected_row_of_a_reordered_built_batch_needs_a_repair(postgres_dsn, monkeypatch):
+    def publish_reversed(part):
+        PostgresSink(postgres_dsn, "events").publish(replace_records(select_rows(part, [1, 0]), 0))
+
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("output"): "1"})
+    run_sql(postgres_dsn, "CREATE TABLE events (id int CHECK (id <> 1), version int)")
+    publish_ids(publisher := create_publisher(FunctionSink(publish_reversed), LINEAGE), 1, 1, 2)
+    assert "its index in the part is unknown" in publisher.stall_reason and not publisher.take_dead_letters(1)
 
 
 def test_repeated_batch_needs_no_new_key_groups(destination):
@@ -130,15 +137,6 @@ def test_repeated_batch_needs_no_new_key_groups(destination):
     custom_sink = FunctionSink(lambda part: sink.publish(dataclasses.replace(part, batch=part.batch.repeat(2))))
     for _ in range(2):
         assert (publish_ids(create_publisher(custom_sink, LINEAGE), 1, 1, 2), read_ids()) == (1, [1, 1, 2, 2])
-
-
-def test_records_without_key_groups_are_refused(postgres_dsn):
-    def publish_without_key_groups(part):
-        PostgresSink(postgres_dsn, "events").publish(dataclasses.replace(part, key_groups=part.key_groups[:0]))
-
-    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
-    assert publish_ids(publisher := create_publisher(FunctionSink(publish_without_key_groups), LINEAGE), 1, 1) is None
-    assert "part.key_groups is empty" in publisher.stall_reason
 
 
 @pytest.mark.parametrize("chunk_count", [2, 3, 4, 8])
@@ -154,13 +152,13 @@ def test_chunks_can_divide_the_equal_copies_of_a_record(destination, chunk_count
         assert read_ids() == [1] * 4 + [2] * 4
 
 
-def test_overlapping_chunks_of_copies_are_refused(destination):
+def test_overlapping_chunks_of_copies_write_each_copy_once(destination):
     def publish_chunks(part):
         for rows in ([0, 1, 2], [2, 3]):
             sink.publish(dataclasses.replace(part, batch=part.batch.repeat(4).take(rows)))
 
     sink, read_ids = destination
-    assert (publish_ids(create_publisher(FunctionSink(publish_chunks), LINEAGE), 1, 1), read_ids()) == (None, [1] * 3)
+    assert (publish_ids(create_publisher(FunctionSink(publish_chunks), LINEAGE), 1, 1), read_ids()) == (1, [1] * 4)
 
 
 def test_other_values_for_a_completed_selection_are_refused_in_every_retry(destination):
@@ -171,12 +169,12 @@ def test_other_values_for_a_completed_selection_are_refused_in_every_retry(desti
     sink, read_ids = destination
     publisher = create_publisher(FunctionSink(publish_alerts), LINEAGE)
     assert (publish_ids(publisher, 1, 1), publisher.publish_next(), read_ids()) == (None, None, [8])
-    assert "the same keys but other values" in publisher.stall_reason
+    assert "the same records with other values" in publisher.stall_reason
 
 
 def test_retry_of_a_call_that_failed_after_its_commit_can_have_other_values(destination):
     def write_and_fail(part):
-        sink._publish_indexed_call = write_part
+        sink.write_part = write_part
         write_part(part)
         raise ConnectionError("after the commit")
 
@@ -186,7 +184,7 @@ def test_retry_of_a_call_that_failed_after_its_commit_can_have_other_values(dest
         sink.publish(dataclasses.replace(part, batch=part.batch.with_columns(version=[1])))
 
     sink, read_ids = destination
-    write_part, sink._publish_indexed_call = sink._publish_indexed_call, write_and_fail
+    write_part, sink.write_part = sink.write_part, write_and_fail
     assert (publish_ids(create_publisher(FunctionSink(publish_with_retry), LINEAGE), 1, 1), read_ids()) == (1, [1])
 
 

@@ -10,10 +10,11 @@ import pytest
 
 from streamscale import get_context
 from streamscale.api.sink_repair import get_rewind_variable
-from streamscale.checkpoint.lineage import Lineage
+from streamscale.checkpoint.lineage import Lineage, generate_term_id
 from streamscale.connectors import JsonLinesSink
 from streamscale.connectors.files.file_cursors import FileCursors
 from tests.connectors.test_publisher import create_publisher, publish_ids
+from tests.connectors.test_sinks import build_part
 
 LINEAGE = Lineage("id").enter_term("a1", 0)
 
@@ -96,7 +97,22 @@ def test_directory_without_extended_attributes_gets_every_part(tmp_path, monkeyp
     for name in ("setxattr", "getxattr", "listxattr") if code == errno.ENOTSUP else ("setxattr",):
         monkeypatch.setattr(os, name, mock.Mock(side_effect=OSError(code, os.strerror(code))))
     assert [publish_epoch(tmp_path, epoch) for epoch in (1, 2, 1)] == [1, 2, 1]
-    assert (consume_ids(tmp_path), os.listdir(tmp_path)) == ([1, 2], [])
+    assert (consume_ids(tmp_path), os.listdir(tmp_path)) == ([1, 2], [".streamscale-cursors"])
+    assert (publish_epoch(tmp_path, 2), consume_ids(tmp_path)) == (2, [])
+
+
+def test_wide_sink_repeats_no_consumed_file(tmp_path):
+    for expected in (list(range(300)), []):
+        sink = JsonLinesSink(tmp_path)
+        for index in range(300):
+            sink.publish(build_part(1, [{"id": index}], part_index=index))
+        assert consume_ids(tmp_path) == expected
+
+
+def test_worker_that_was_paused_before_its_first_file_repeats_no_consumed_file(tmp_path):
+    lineage = Lineage("id").enter_term(generate_term_id(1.7e9), 0)
+    publish_epoch(tmp_path, 1, lineage.enter_term(generate_term_id(1.7e9 + 60), 1))
+    assert (consume_ids(tmp_path), publish_epoch(tmp_path, 1, lineage), consume_ids(tmp_path)) == ([1], 1, [])
 
 
 def test_consumed_output_of_lost_commits_stalls_the_sink(tmp_path, monkeypatch):

@@ -1,10 +1,7 @@
 """A custom sink that writes records of one key group to several tables of one database."""
 
 import dataclasses
-from concurrent.futures import ThreadPoolExecutor
-from contextvars import copy_context
 
-import psycopg
 import pytest
 
 from streamscale import Sink, get_context
@@ -14,7 +11,6 @@ from streamscale.connectors import PostgresSink
 from tests.connectors.test_postgres_failover import PublishingJob
 from tests.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
-from tests.support.waiting import wait_until
 
 
 def select_key(part, key):
@@ -176,23 +172,3 @@ def test_builtin_sink_adds_nothing_to_a_part_that_a_filter_has_completed(postgre
     for sink_type in (FilteringSink, PostgresSink):
         assert publish_ids(create_publisher(sink_type(postgres_dsn, "events"), lineage), 1, 1, 2) == 1
     assert run_sql(postgres_dsn, "TABLE events") == [(1,)]
-
-
-def test_builtin_sink_waits_for_the_running_chunk_of_a_replaced_sink(postgres_dsn, lineage):
-    class InterruptedSink(PostgresSink):
-        def publish(self, part):
-            super().publish(select_key(part, 1))
-            migration.execute("LOCK events IN SHARE MODE")
-            super().publish(select_key(part, 2))
-            raise ConnectionError("the attempt is interrupted")
-
-    def count_waiting_sessions():
-        query = "SELECT pid FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'"
-        return len(run_sql(postgres_dsn, query))
-
-    with ThreadPoolExecutor(2) as executor, psycopg.connect(postgres_dsn) as migration:
-        for session_count, sink_type in enumerate((InterruptedSink, PostgresSink), 1):
-            publisher = create_publisher(sink_type(postgres_dsn, "events"), lineage)
-            result = executor.submit(copy_context().run, publish_ids, publisher, 1, 1, 2, 3)
-            wait_until(lambda expected=session_count: count_waiting_sessions() == expected)
-    assert (result.result(), run_sql(postgres_dsn, "TABLE events ORDER BY id")) == (1, [(1,), (2,), (3,)])

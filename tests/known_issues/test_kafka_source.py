@@ -1,16 +1,11 @@
-import itertools
 from contextlib import closing
 from unittest import mock
 
 import pytest
 
-from streamscale.connectors import KafkaSource
-from streamscale.engine.sources.operator import SourceReader
 from tests.connectors.test_kafka_logs import append_indexes, read_indexes, start_job
-from tests.engine.operators.test_in_band_progress import OWNED, run_shared_epoch
 from tests.engine.operators.test_source import build_merging_reader, propose_cut
 from tests.support.scripted_broker import PartitionLog, ScriptedBroker
-from tests.support.waiting import wait_until
 
 
 @pytest.mark.xfail(reason="A long Kafka broker outage breaks the merge", strict=True)
@@ -47,25 +42,3 @@ def test_recreated_topic_with_a_gap_at_the_only_known_offset_is_read_from_its_st
         del log.batches[2]
         broker.logs[0] = log
         assert read_indexes(job) == [10, 11, 13, 14]
-
-
-@pytest.mark.xfail(reason="An added Kafka partition's first records can be late", strict=True, raises=AssertionError)
-def test_watermark_does_not_pass_the_records_of_an_undiscovered_partition(monkeypatch):
-    monkeypatch.setattr("streamscale.connectors.kafka.monitor.REFRESH_INTERVAL_S", 3600)
-    with closing(ScriptedBroker(1)) as broker:
-        connector = KafkaSource(broker.servers, "events", time="index", time_format="s", max_delay_s=1)
-        readers, epochs = [SourceReader(connector, 0, ["events-0"], {}, OWNED)], itertools.count(1)
-        append_indexes(broker.logs[0], [10])
-        wait_until(lambda: run_shared_epoch(readers, next(epochs))[0])
-        append_indexes(added_log := PartitionLog(), [11])
-        broker.logs.append(added_log)
-        append_indexes(broker.logs[0], range(12, 16))
-        watermarks_ms = []
-
-        def read_last_record():
-            times_ms, watermark_ms = run_shared_epoch(readers, next(epochs))
-            watermarks_ms.append(watermark_ms)
-            return 15_000 in times_ms
-
-        wait_until(read_last_record)
-        assert max(watermarks_ms) <= 11_000

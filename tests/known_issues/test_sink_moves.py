@@ -3,12 +3,8 @@ import pytest
 from streamscale.cluster.coordinator.epochs.publication import PublicationQueue
 from streamscale.connectors import JsonLinesSink, PostgresSink
 from streamscale.connectors.postgres import sink as postgres
-from streamscale.connectors.postgres.session import PostgresSession
-from tests.connectors.test_custom_sink_calls import LINEAGE
 from tests.connectors.test_postgres_failover import WORKER_COUNT, PublishingJob
 from tests.connectors.test_postgres_moves import move_sink, replace_sink, store_legacy_server_id
-from tests.connectors.test_postgres_table_cursors import select_key
-from tests.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
 
 
@@ -40,19 +36,6 @@ def test_table_of_release_0_4_gets_no_output_of_an_intermediate_file_sink(job, t
     assert job.list_epochs() == [[1, 3]] * WORKER_COUNT
 
 
-@pytest.mark.xfail(reason="Replacing a sink that writes in chunks can lose rows", strict=True, raises=AssertionError)
-def test_builtin_sink_completes_a_part_that_was_written_out_of_order(postgres_dsn):
-    class InterruptedSink(PostgresSink):
-        def publish(self, part):
-            super().publish(select_key(part, 2))
-            raise ConnectionError("the attempt is interrupted")
-
-    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
-    for sink_type in (InterruptedSink, PostgresSink):
-        publish_ids(create_publisher(sink_type(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
-    assert run_sql(postgres_dsn, "TABLE events ORDER BY id") == [(1,), (2,)]
-
-
 @pytest.mark.xfail(reason="A sink's move can give a part to both destinations", strict=True, raises=AssertionError)
 def test_move_directly_after_a_crash_publishes_each_part_once(job):
     job.run_statements(f"CREATE DATABASE {job.database}_other TEMPLATE {job.database}")
@@ -62,27 +45,3 @@ def test_move_directly_after_a_crash_publishes_each_part_once(job):
     job.publishers[0].add_inherited_part(outputs[0])
     job.publish_part(job.publishers[0])
     assert [row for dsn in (first_dsn, job.dsn) for row in run_sql(dsn, "SELECT epoch FROM events")] == [(1,)]
-
-
-@pytest.mark.xfail(reason="A late chunk of a replaced sink can be repeated", strict=True, raises=AssertionError)
-def test_late_chunk_of_a_replaced_sink_is_not_repeated(postgres_dsn, monkeypatch):
-    def publish_chunks(*keys):
-        class InterruptedSink(PostgresSink):
-            def publish(self, part):
-                for key in keys:
-                    super().publish(select_key(part, key))
-                raise ConnectionError("the attempt is interrupted")
-
-        publish_ids(create_publisher(InterruptedSink(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
-
-    def find_outdated_remainder(session, part):
-        remainder = find_remainder(session, part)
-        publish_chunks(1, 2)
-        return remainder
-
-    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
-    publish_chunks(1)
-    find_remainder = PostgresSession._find_remainder
-    monkeypatch.setattr(PostgresSession, "_find_remainder", find_outdated_remainder)
-    publish_ids(create_publisher(PostgresSink(postgres_dsn, "events"), LINEAGE), 1, 1, 2)
-    assert run_sql(postgres_dsn, "TABLE events ORDER BY id") == [(1,), (2,)]

@@ -1,6 +1,4 @@
-import errno
 import math
-from unittest import mock
 
 import pytest
 
@@ -9,13 +7,11 @@ from streamscale.api.sink_repair import get_rewind_variable
 from streamscale.checkpoint.identity import create_cluster_id
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.cluster.logged_records import recover_record
-from streamscale.connectors import JsonLinesSink, PostgresSink
+from streamscale.connectors import PostgresSink
 from streamscale.connectors.postgres import sink as postgres
 from tests.cluster.test_logged_records import NEW_RECORD
-from tests.connectors.test_file_cursors import LINEAGE, consume_ids, publish_epoch
 from tests.connectors.test_postgres_failover import PublishingJob
 from tests.connectors.test_postgres_locks import add_unique_names, count_deadlocks
-from tests.connectors.test_postgres_table_cursors import RoutingSink
 from tests.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
 
@@ -30,18 +26,6 @@ def test_rewind_repeats_no_row(postgres_dsn, monkeypatch):
     run_sql(postgres_dsn, "CREATE TABLE dump AS TABLE output; TRUNCATE output; INSERT INTO output TABLE dump")
     publish_ids(create_publisher(sink, lineage.enter_term("b2", 1)), 2, 2)
     assert run_sql(postgres_dsn, "TABLE output") == [(1,), (2,)]
-
-
-@pytest.mark.xfail(
-    reason="Without extended attributes, a moved output file can return", strict=True, raises=AssertionError
-)
-def test_file_that_a_consumer_has_taken_is_not_written_again(tmp_path, monkeypatch):
-    monkeypatch.setattr("os.setxattr", mock.Mock(side_effect=OSError(errno.ENOTSUP, "Operation not supported")))
-    publish_ids(create_publisher(JsonLinesSink(tmp_path), Lineage("id")), 1, 1)
-    next(tmp_path.glob("*.jsonl")).unlink()
-    # The attempt crashes before the part's receipt is logged.
-    publish_ids(create_publisher(JsonLinesSink(tmp_path), Lineage("id")), 1, 1)
-    assert list(tmp_path.glob("*.jsonl")) == []
 
 
 @pytest.mark.xfail(reason="A 0.4 job that a backup lacks repeats its output", strict=True, raises=AssertionError)
@@ -79,22 +63,6 @@ def test_idle_sink_reports_lost_rows_at_once(truncated_job, monkeypatch):
     assert publisher.lost_since_s < math.inf
 
 
-@pytest.mark.xfail(reason="A custom sink's calls for one table must be repeatable", strict=True, raises=AssertionError)
-def test_retry_can_reorder_the_calls_for_one_table(postgres_dsn):
-    run_sql(postgres_dsn, "CREATE TABLE events (id int)")
-    for tables in ({1: "events"}, {2: "events", 1: "events"}):  # The first attempt crashes between its calls.
-        publish_ids(create_publisher(RoutingSink(postgres_dsn, tables), Lineage("id")), 1, 1, 2)
-    assert run_sql(postgres_dsn, "TABLE events") == [(1,), (2,)]
-
-
 @pytest.mark.xfail(reason="Shared rows of a table with triggers deadlock", strict=True, raises=AssertionError)
 def test_large_parts_with_few_shared_rows_do_not_deadlock(postgres_dsn):
     assert count_deadlocks(postgres_dsn, add_unique_names("aab"), add_unique_names("bba")) == 0
-
-
-@pytest.mark.xfail(reason="A resumed node can repeat a consumed file", strict=True, raises=AssertionError)
-def test_worker_that_was_paused_before_its_first_file_repeats_no_consumed_file(tmp_path):
-    publish_epoch(tmp_path, 1, LINEAGE.enter_term("b2", 1))
-    consume_ids(tmp_path)
-    publish_epoch(tmp_path, 1)
-    assert consume_ids(tmp_path) == []

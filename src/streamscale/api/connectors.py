@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from streamscale.api.call_history import CallHistory
+from streamscale.api.custom_publication import CustomPublication
 from streamscale.records.batch import Array, Batch
 
 # The end offset of a partition that no longer exists.
@@ -89,6 +89,17 @@ class Source(ABC):
     def may_have_new_partitions(self) -> bool | None:
         """Return whether discover_partitions could find more than it last did, or None if that is costly to tell."""
         return None
+
+    def request_listing(self) -> bool:
+        """Start to list the partitions, concurrently with the next get_end_offsets call. Return whether one started.
+
+        It is for a source whose new partitions are only found by a request. Called in each epoch, with event times.
+        """
+        return False
+
+    def finish_listing(self) -> bool | None:
+        """Return whether that listing has new partitions, or None while it is incomplete and holds the watermark."""
+        return False
 
     def describe_partition(self, partition: str) -> str:
         """Return the name under which errors, warnings and dead letters show the partition."""
@@ -215,11 +226,9 @@ class OutputPart:
     max_rejection_count: int = 1  # a sink need not search for more rejected records than this
     previous: PreviousOutput | None = None  # see Sink.get_receipt_destination_id
     report_progress: Callable[[], None] = lambda: None  # a long publish calls it, so that it is not taken for a hang
-    is_for_builtin_sink: bool = False  # False if a custom publish method may divide or repeat the part
-    deferred_calls: list[Callable[[], None]] | None = None  # if a list, its calls follow a custom publish method
     known_term_ids: tuple[str, ...] = ()  # the job's terms in the store, oldest first; the last is the current one
-    call_history: CallHistory | None = None  # for a custom publish method
-    call_index: int = 0  # see SinkCall
+    custom_publication: CustomPublication | None = None  # if a custom publish method has received the part
+    call_index: int = 0  # see AtomicSink.write_legacy_calls
 
 
 class RejectedRecordsError(ValueError):

@@ -1,22 +1,28 @@
-"""A file sink's cursors, in extended attributes of its directory, where they outlast the files that a consumer removes.
+"""A file sink's cursors, which outlast the files that a consumer removes. See journal/atomic-writes.md.
 
-Each part index has one attribute. Without support or space for it, only the files show what has been published.
+Each part index has one extended attribute of the directory, which a consumer does not see. Without support or space
+for it, as on NFS or beyond about 45 indexes on ext4, it has a file of that name in a hidden subdirectory.
 A cursor's key is the term ID of the commit, followed by "/" and that of the publication if it differs.
 """
 
 import errno
 import os
+import secrets
 from collections.abc import Container, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 import xxhash
 
+from streamscale.checkpoint.lineage import parse_term_time_s
+from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
+
 # Parts whose receipts are not logged yet can be from before and after a takeover.
 _MAX_TERM_COUNT = 2
 _UNAVAILABLE_CODES = (errno.ENOTSUP, errno.ENOSYS, errno.ENODATA, errno.ENOENT, errno.EPERM, errno.EACCES, errno.EINVAL)
 _CAPACITY_CODES = (errno.ENOSPC, errno.EDQUOT, errno.E2BIG, errno.ERANGE)
+_SUBDIRECTORY_NAME = ".streamscale-cursors"
 
 
 @contextmanager
@@ -32,9 +38,18 @@ class FileCursors:
     def __init__(self, directory: Path, owner: str, known_term_ids: Sequence[str]) -> None:
         """owner identifies the job, the sink and the file format. See OutputPart for known_term_ids."""
         self._known_term_ids = known_term_ids
-        self._directory = directory
+        self._directory, self._subdirectory = directory, directory / _SUBDIRECTORY_NAME
         self._prefix = f"user.streamscale.{xxhash.xxh3_64_hexdigest(owner.encode())}."
-        self._initial_epochs = {name: self._read_attribute(name) for name in self._list_attributes()}
+        # A term that began after the current one has replaced it, while this worker was paused.
+        time_s = parse_term_time_s(known_term_ids[-1]) if known_term_ids else 0
+        self._initial_epochs = {
+            name: {
+                key: epoch
+                for key, epoch in self._read_cursor(name).items()
+                if not 0 < time_s < parse_term_time_s(key.rpartition("/")[2])
+            }
+            for name in self._list_cursor_names()
+        }
 
     def read_epoch(self, part_index: int, term_id: str) -> int:
         """Ignore earlier publications in unknown terms: the directory may have been restored with the store.
@@ -44,7 +59,7 @@ class FileCursors:
         """
         name = f"{self._prefix}{part_index}"
         known_keys = {term_id, *(f"{term_id}/{each}" for each in self._known_term_ids)}
-        stored_epochs, initial_epochs = self._read_attribute(name), self._initial_epochs.get(name, {})
+        stored_epochs, initial_epochs = self._read_cursor(name), self._initial_epochs.get(name, {})
         changed_keys = {key for key, epoch in stored_epochs.items() if epoch != initial_epochs.get(key)}
         later_keys = {key for key in changed_keys if key.rpartition("/")[2] not in (term_id, *self._known_term_ids)}
         keys = known_keys.intersection(stored_epochs) | {
@@ -60,29 +75,46 @@ class FileCursors:
         name = f"{self._prefix}{part_index}"
         current_term_id = self._known_term_ids[-1] if self._known_term_ids else term_id
         key = term_id if term_id == current_term_id else f"{term_id}/{current_term_id}"
-        epochs = self._read_attribute(name) | {key: epoch}
+        epochs = self._read_cursor(name) | {key: epoch}
         content = msgspec.msgpack.encode(dict(list(epochs.items())[-_MAX_TERM_COUNT:]))
-        with _suppress_unavailable_attribute():
-            os.setxattr(self._directory, name, content)
+        if not (path := self._subdirectory / name).exists():
+            with _suppress_unavailable_attribute():
+                os.setxattr(self._directory, name, content)
+                return
+            create_directory(self._subdirectory)
+        temporary_path = self._subdirectory / f"{secrets.token_hex(8)}.tmp"
+        try:
+            write_new_file(temporary_path, [content])
+            os.replace(temporary_path, path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+        sync_directory(self._subdirectory)
 
     def list_epochs(self) -> list[tuple[str, int]]:
         """Return the term ID and the epoch of each cursor."""
-        items = (item for name in self._list_attributes() for item in self._read_attribute(name).items())
+        items = (item for name in self._list_cursor_names() for item in self._read_cursor(name).items())
         return [(key.partition("/")[0], epoch) for key, epoch in items]
 
     def remove_terms(self, term_ids: Container[str]) -> None:
-        for name in self._list_attributes():
-            if any(key.partition("/")[0] in term_ids for key in self._read_attribute(name)):
+        for name in self._list_cursor_names():
+            if any(key.partition("/")[0] in term_ids for key in self._read_cursor(name)):
                 with _suppress_unavailable_attribute():
                     os.removexattr(self._directory, name)
+                with suppress(FileNotFoundError):
+                    (self._subdirectory / name).unlink()
+                    sync_directory(self._subdirectory)
 
-    def _list_attributes(self) -> list[str]:
+    def _list_cursor_names(self) -> list[str]:
         names = []
         with _suppress_unavailable_attribute():
             names = os.listxattr(self._directory)
-        return [name for name in names if name.startswith(self._prefix)]
+        with suppress(FileNotFoundError):
+            names += os.listdir(self._subdirectory)
+        return [name for name in set(names) if name.startswith(self._prefix)]
 
-    def _read_attribute(self, name: str) -> dict[str, int]:
+    def _read_cursor(self, name: str) -> dict[str, int]:
+        with suppress(FileNotFoundError):
+            return msgspec.msgpack.decode((self._subdirectory / name).read_bytes(), type=dict[str, int])
         epochs = {}
         with _suppress_unavailable_attribute():
             epochs = msgspec.msgpack.decode(os.getxattr(self._directory, name), type=dict[str, int])

@@ -1,26 +1,18 @@
 """Sinks that write each committed output part as one file in a directory."""
 
+import dataclasses
 import os
 import re
 import secrets
 from abc import abstractmethod
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
-from streamscale.api.connectors import OutputPart, Sink
-from streamscale.api.destination_calls import SinkCall
+from streamscale.api.connectors import OutputPart
 from streamscale.buffers import Buffer
-from streamscale.connectors.active_parts import (
-    build_call_part,
-    get_part_identity,
-    restore_call_state,
-    write_call,
-)
+from streamscale.connectors.atomic_sink import AtomicSink
 from streamscale.connectors.extras import require_extra
 from streamscale.connectors.files.directory_paths import resolve_directory
 from streamscale.connectors.files.file_cursors import FileCursors
@@ -32,8 +24,10 @@ from streamscale.storage.durable_files import create_directory, sync_directory, 
 _ENCODING_ERRORS = (TypeError, ValueError, RecursionError)
 
 
-class FileSink(Sink):
+class FileSink(AtomicSink):
     """A file is named after its part and appears atomically, so a repeated part changes nothing."""
+
+    accepts_other_part_indexes = True
 
     def __init__(self, directory: str | Path, suffix: str) -> None:
         self._directory = resolve_directory(directory)
@@ -41,17 +35,30 @@ class FileSink(Sink):
         self._cursors: dict[tuple[str, tuple[str, ...]], FileCursors] = {}  # by owner and current term ID
         self._kept_files: dict[tuple[str, ...], KeptFiles] = {}  # by prefix, current term ID and kept term IDs
 
-    def publish(self, part: OutputPart) -> None:
-        part = restore_call_state(part)
-        if not part.call_history:
-            self._publish_indexed_call(part)
-            return
-        part.call_history.get_calls(repr((self._directory, self._suffix, get_part_identity(part)))).publish_call(
-            # File names have no key group, so all calls count as having the same one.
-            SinkCall(part.batch, np.zeros(max(1, len(part.batch)), int), part.part_index),
-            partial(write_call, self._publish_indexed_call, part),
-            lambda call: self._get_path(build_call_part(part, call)).exists(),
-        )
+    def shares_destination(self, other: AtomicSink) -> bool:
+        if not isinstance(other, FileSink) or self._suffix != other._suffix:
+            return False
+        return self._directory.resolve() == other._directory.resolve()
+
+    def write_legacy_calls(self, parts: list[OutputPart]) -> bool:
+        """Their files have no cursor, and the first has only the records of the first call."""
+        first, path = parts[0], self._get_path(parts[0])
+        if self._get_cursors(first).read_epoch(first.part_index, first.term_id) >= first.epoch:
+            return False
+        if not path.exists() or self._count_records(path) != len(first.batch):
+            return False
+        for index, part in enumerate(parts):
+            if not (path := self._get_path(dataclasses.replace(part, call_index=index))).exists():
+                self._write_file(part, path.stem, path)
+        sync_directory(self._directory)
+        return True
+
+    def write_part(self, part: OutputPart) -> None:
+        path = self._get_path(part)
+        if not self._directory.is_dir():
+            create_directory(self._directory)
+        self._publish_with_cursor(part, path)
+        sync_directory(self._directory)
 
     def _get_path(self, part: OutputPart) -> Path:
         path = self._directory / f"{_format_stem(part)}{self._suffix}"
@@ -60,16 +67,6 @@ class FileSink(Sink):
         if (key := (_format_prefix(part), *part.known_term_ids[-1:], *term_ids)) not in self._kept_files:
             self._kept_files[key] = KeptFiles(_format_prefix(part), self._list_files(part), term_ids)
         return path.with_name(self._kept_files[key].select_name(path.name, part.term_id, part.epoch))
-
-    def _publish_indexed_call(self, part: OutputPart) -> None:
-        path = self._get_path(part)
-        if not self._directory.is_dir():
-            create_directory(self._directory)
-        if part.is_for_builtin_sink:
-            self._publish_with_cursor(part, path)
-        elif not path.exists():
-            self._write_file(part, path.stem, path)
-        sync_directory(self._directory)
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:
         cursors = dict(sorted(self._get_cursors(part).list_epochs()))
@@ -161,6 +158,9 @@ class FileSink(Sink):
     @abstractmethod
     def _encode_records(self, records: list[Any]) -> Buffer: ...
 
+    @abstractmethod
+    def _count_records(self, path: Path) -> int: ...
+
 
 class JsonLinesSink(FileSink):
     def __init__(self, directory: str | Path) -> None:
@@ -168,6 +168,9 @@ class JsonLinesSink(FileSink):
 
     def _encode_records(self, records: list[Any]) -> Buffer:
         return encode_json_lines(records)
+
+    def _count_records(self, path: Path) -> int:
+        return path.read_bytes().count(b"\n")
 
 
 class ParquetSink(FileSink):
@@ -182,7 +185,11 @@ class ParquetSink(FileSink):
 
         super().__init__(directory, ".parquet")
         self._encoder = ParquetEncoder(columns)
+        self._columns = dict(columns)
         self._is_schema_verified = False
+
+    def get_write_options(self) -> object:
+        return self._columns
 
     def _encode_part(self, part: OutputPart) -> Buffer:
         if not self._is_schema_verified:
@@ -197,6 +204,11 @@ class ParquetSink(FileSink):
 
     def _encode_records(self, records: list[Any]) -> Buffer:
         return self._encoder.encode_records(records)
+
+    def _count_records(self, path: Path) -> int:
+        from pyarrow.parquet import read_metadata
+
+        return int(read_metadata(path).num_rows)
 
 
 def _format_prefix(part: OutputPart) -> str:

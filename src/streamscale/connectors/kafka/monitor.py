@@ -18,6 +18,7 @@ REFRESH_INTERVAL_S = 3.0
 UNAVAILABLE_TIMEOUT_S = 120.0
 _REPLY_TIMEOUT_S = 1.0
 _RETRY_DELAY_S = 0.1
+_MIN_LISTING_WAIT_S = 0.1
 _MAX_TOPIC_ID_WAIT_FRACTION = 0.1  # of the time. The controller replies, and may be slower than every leader
 _MAX_METADATA_LAG_S = 30.0  # for this long, a broker may still report the ID of a deleted topic
 
@@ -40,9 +41,12 @@ class TopicMonitor:
         self._client = create_admin_client(self._errors.config)
         self._isolation_level = IsolationLevel[config.get("isolation.level", "read_committed").upper()]
         self._retries: dict[int, Future[Any]] = {}
-        self._executor = ThreadPoolExecutor(1, "kafka-metadata")
+        self._executor = ThreadPoolExecutor(2, "kafka-metadata")
         self._refresh: Future[TopicMetadata] | None = None
         self._refresh_at_s = time.monotonic() + REFRESH_INTERVAL_S
+        self._listing: Future[Any] | None = None  # its result has the attribute partitions
+        self._is_listed = False  # the result of finish_listing for the latest answered request
+        self._listed_at_s: float | None = None  # monotonic; until the first finish_listing call
         self._high_watermarks_due_s = 0.0
         self._topic_id_due_s = 0.0
         self._replaced_at_s: dict[str, float] = {}  # monotonic times, by former topic ID
@@ -65,6 +69,36 @@ class TopicMonitor:
             self._adopt_metadata(self._query_metadata())
         return self._metadata.topic_id
 
+    def request_listing(self) -> bool:
+        """Return False until finish_listing has seen the previous reply. poll_end_offsets shares the request."""
+        if self._listing:
+            return False
+        if self._metadata.topic_id:
+            self._listing = self._request_description()
+        else:
+            self._listing = self._executor.submit(lambda: query_topic(self._client, self._topic).topics[self._topic])
+        self._listed_at_s = time.monotonic()
+        return True
+
+    def finish_listing(self) -> bool:
+        """Return whether the metadata has the partitions as of the request. Wait about as long as the offsets took."""
+        if not (listing := self._listing):
+            return self._is_listed
+        if self._listed_at_s:
+            wait([listing], min(_REPLY_TIMEOUT_S, max(_MIN_LISTING_WAIT_S, time.monotonic() - self._listed_at_s)))
+            self._listed_at_s = None
+        if not listing.done():
+            return False
+        self._listing, self._is_listed = None, False
+        if listing.exception():
+            return False
+        partition_count = len(listing.result().partitions)
+        if partition_count > len(self._metadata.partition_numbers):
+            self._refresh = None  # Its reply may be older.
+            self._adopt_metadata(self._query_metadata())
+        self._is_listed = partition_count <= len(self._metadata.partition_numbers)
+        return self._is_listed
+
     def poll_end_offsets(self, numbers: Collection[int], max_age_s: float) -> None:
         """Update end_offsets, unavailable and transactions. A new transaction is noticed within about max_age_s."""
         available = [number for number in numbers if number not in self.unavailable]
@@ -78,7 +112,9 @@ class TopicMonitor:
         high_watermark_requests = self._request_offsets(sampled, "latest", IsolationLevel.READ_UNCOMMITTED)
         # A request for offsets has only the topic's name, so a new topic of that name would answer it too.
         is_id_due = self._metadata.topic_id and time.monotonic() >= self._topic_id_due_s
-        description = self._request_description() if is_id_due else None
+        description = None
+        if is_id_due:
+            description = self._listing if self._listed_at_s else self._request_description()
         requests = self._request_offsets(available, "latest", self._isolation_level)
         wait([*requests.values(), *high_watermark_requests.values()], _REPLY_TIMEOUT_S)
         for number, request in high_watermark_requests.items():
@@ -88,6 +124,9 @@ class TopicMonitor:
             self._handle_end_offset(number, requests.get(number) or self._retries[number])
         if description:
             self._verify_topic_id(description)
+
+    def discard_listing(self) -> None:
+        self._listing = self._listed_at_s = None
 
     def release_partitions(self, numbers: Collection[int]) -> None:
         for number in numbers:

@@ -5,7 +5,8 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from streamscale.api.connectors import OutputPart, Sink
+from streamscale.api.connectors import OutputPart
+from streamscale.connectors.atomic_sink import AtomicSink
 from streamscale.connectors.extras import require_extra
 from streamscale.connectors.formats.base import MessageFormat
 from streamscale.connectors.kafka.messages import MessageEncoder, Messages
@@ -17,7 +18,7 @@ if TYPE_CHECKING:
     from streamscale.connectors.kafka.session import SinkSession
 
 
-class KafkaSink(Sink):
+class KafkaSink(AtomicSink):
     """config adds librdkafka properties. Its transactional.id is the prefix of the sink's IDs.
 
     key, value and headers are field names or functions of the record. By default a message has the record's key, the
@@ -49,9 +50,18 @@ class KafkaSink(Sink):
         self._cursor_topic = cursor_topic or f"{topic}-streamscale-cursors"
         encode_value = encode.create_encoder(topic) if isinstance(encode, MessageFormat) else encode
         self._encoder = MessageEncoder(key, value, headers, encode_value, use_event_time)
+        self._write_options = key, value, headers, encode, use_event_time
         self._sessions: dict[tuple[str, ...], SinkSession] = {}
 
-    def publish(self, part: OutputPart) -> None:
+    def shares_destination(self, other: AtomicSink) -> bool:
+        if not isinstance(other, KafkaSink) or self._topic != other._topic:
+            return False
+        return bool(self._config["bootstrap.servers"] == other._config["bootstrap.servers"])
+
+    def get_write_options(self) -> object:
+        return self._write_options
+
+    def write_part(self, part: OutputPart) -> None:
         if not (session := self._get_session(part)).is_published(part):
             session.write_part(part, self._encode_part(part))
 

@@ -1,5 +1,6 @@
 """A source that reads records from a Kafka topic."""
 
+import dataclasses
 import warnings
 from collections.abc import Callable, Collection, Mapping, Sequence
 from datetime import UTC, datetime
@@ -79,6 +80,7 @@ class KafkaSource(JsonSource):
         self._metadata_field = metadata_field
         self._uses_message_time = use_message_time
         self._initial_partitions: set[str] = set()
+        self._listed_count = 0  # of the last list_partitions call
         self._owned: dict[int, str] = {}  # by number, without those of a deleted topic
         # A search by time ends at the first open transaction, so older messages can follow the start offset. Until a
         # partition has had a message of its start time, checkpoints store that time as its proof.
@@ -105,6 +107,7 @@ class KafkaSource(JsonSource):
 
     def list_partitions(self) -> list[str]:
         numbers, topic_id, _ = self._monitor.poll_metadata()
+        self._listed_count = len(numbers)
         return [f"{self._topic}-{number}@{topic_id}".removesuffix("@") for number in numbers]
 
     def select_new_partitions(self, listed: Sequence[str], known: Collection[str]) -> list[str]:
@@ -116,11 +119,21 @@ class KafkaSource(JsonSource):
             if name not in known and name not in known_without_ids and _remove_topic_id(name) not in known
         ]
 
+    def request_listing(self) -> bool:
+        return self._monitor.request_listing()
+
+    def finish_listing(self) -> bool | None:
+        if not self._monitor.finish_listing():
+            return None
+        return len(self._monitor.poll_metadata().partition_numbers) > self._listed_count
+
     def describe_partition(self, partition: str) -> str:
         return _remove_topic_id(partition)
 
     def start_attempt(self) -> None:
         self.release_partitions(list(self._owned.values()))
+        if "_monitor" in vars(self):
+            self._monitor.discard_listing()
         self._initial_partitions.clear()
         self._uncommitted_starts.clear()
 
@@ -205,7 +218,7 @@ class KafkaSource(JsonSource):
         return self._monitor.transactions[self._parse_partition(partition)].stable_time_s
 
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
-        builder = SourceBatchBuilder()
+        builder, last_times_ms = SourceBatchBuilder(), []
         bounds = {self._parse_partition(partition): (start, end) for partition, start, end in ranges}
         for (partition, _, _), fetched in zip(ranges, self._fetcher.fetch_ranges(bounds), strict=True):
             # A tombstone has no record.
@@ -213,7 +226,8 @@ class KafkaSource(JsonSource):
                 self._parse_block(block := self._build_block(_remove_topic_id(partition), messages))
                 builder.add_block(block)
             builder.finish_range(fetched.next_offset, fetched.gap_count)
-        return builder.build_batch()
+            last_times_ms.append(max(0, fetched.messages[-1].timestamp()[1]) if fetched.messages else 0)
+        return dataclasses.replace(builder.build_batch(), min_arrival_times_ms=last_times_ms)
 
     def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
         self._uncommitted_starts.clear()

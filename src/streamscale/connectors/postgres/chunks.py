@@ -1,17 +1,19 @@
-"""Lets a plain sink complete a part of which a custom sink has written the first chunks.
+"""Completes a part of which a custom sink wrote the first chunks under release 0.5, which wrote each call by itself.
 
-Each call stores in the cursor table a bound for the indexes of its records. Concurrent calls have different rows:
+Each such call stored in the cursor table a bound for the indexes of its records:
 ("transaction:chunks/CLUSTER_ID/TERM_ID/SCHEMA.TABLE", job, "PART_INDEX/CALL_INDEX/SINK", the call's first key group,
 epoch * _INDEX_LIMIT + bound).
 """
 
 import dataclasses
+from collections import Counter
+from collections.abc import Iterator
+from functools import reduce
+from operator import or_
 
 import numpy as np
 
 from streamscale.api.connectors import OutputPart
-from streamscale.api.record_indexes import UniqueRecordIndexes
-from streamscale.connectors.postgres.statements import KEY_GROUPS_SETTING
 
 _INDEX_LIMIT = 1 << 24
 _UNKNOWN_BOUND = _INDEX_LIMIT - 1
@@ -22,27 +24,31 @@ _OWNER = """(
     SELECT concat_ws('/', 'transaction:chunks', {cluster_id}, {term_id}, identity)
     FROM pg_identify_object('pg_class'::regclass, to_regclass({name}), 0)
 )"""
-# Each call holds this lock in shared mode, because the server completes the statement of a worker that has ended.
-_LOCK_KEY = "hashtext(concat_ws('/', 'streamscale.chunks', {cluster_id}, {job}, {sink})), {part_index}"
-WAIT_FOR_CALLS = f"SELECT pg_advisory_xact_lock({_LOCK_KEY})"
-RAISE_BOUND = f"""
-SELECT pg_advisory_xact_lock_shared({_LOCK_KEY});
-INSERT INTO {{cursors}} AS stored (cluster_id, job, sink, key_group, epoch)
-SELECT {_OWNER}, {{job}}, concat_ws('/', {{part_index}}, {{call_index}}, {{sink}}), {{key_group}}, {{value}}
-WHERE cardinality(current_setting('{KEY_GROUPS_SETTING}')::integer[]) > 0
-ON CONFLICT (cluster_id, job, sink, key_group) DO UPDATE SET epoch = greatest(stored.epoch, excluded.epoch);
-"""
 SELECT_BOUND = f"""(
     SELECT max(epoch) FROM {{cursors}} WHERE cluster_id = {_OWNER} AND job = {{job}}
     AND sink = concat_ws('/', {{part_index}}, split_part(sink, '/', 2), {{sink}})
 )"""
 
 
-def encode_bound(part: OutputPart) -> int:
-    """part is that of a custom sink's call, and has records."""
-    indexes = part.batch.input_indexes
-    bound = int(indexes.max()) + 1 if isinstance(indexes, UniqueRecordIndexes) else _UNKNOWN_BOUND
-    return part.epoch * _INDEX_LIMIT + min(bound, _UNKNOWN_BOUND)
+def get_bound_epoch(encoded_bound: int | None) -> int:
+    return (encoded_bound or 0) // _INDEX_LIMIT
+
+
+def number_legacy_calls(parts: list[OutputPart]) -> Iterator[OutputPart]:
+    """Give each part the lowest call index that no earlier one with one of its key groups has."""
+    masks = Counter[int]()  # by key group; a bit for each index
+    for part in parts:
+        assert part.custom_publication
+        key_groups = np.unique(part.key_groups if len(part.key_groups) else part.custom_publication.key_groups)
+        mask = reduce(or_, map(masks.__getitem__, key_groups.tolist()))
+        index = (~mask & (mask + 1)).bit_length() - 1
+        masks.update(dict.fromkeys(key_groups.tolist(), 1 << index))
+        yield dataclasses.replace(
+            part,
+            key_groups=np.resize(key_groups, len(part.batch)),
+            custom_publication=part.custom_publication._replace(key_groups=key_groups),
+            call_index=index,
+        )
 
 
 def select_remainder(part: OutputPart, encoded_bound: int | None) -> OutputPart | None:

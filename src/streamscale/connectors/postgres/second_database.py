@@ -21,12 +21,12 @@ AND sink = concat_ws('/', split_part(sink, '/', 1), {database_id}, {sink})
 
 def build_previous_output(part: OutputPart, database_id: str, receipts: list[tuple[str, int, int]]) -> PreviousOutput:
     """Return what the database must have before it gets part. receipts is the result of SELECT_RECEIPTS."""
-    assert part.previous and part.call_history
+    assert part.previous and part.custom_publication
     term_ranks = {term_id: rank for rank, term_id in enumerate(("", *part.known_term_ids))}
     receipts = [each for each in receipts if each[0] in term_ranks]
     term_id, epoch, _ = max(receipts, key=lambda each: (term_ranks[each[0]], each[1]), default=("", 0, 0))
     first_epoch = part.previous.first_epoch
-    if repetition := part.call_history.repetition:
+    if repetition := part.custom_publication.repetition:
         if last_part := repetition.last_parts.get(database_id):
             return PreviousOutput(last_part[0], last_part[1], (last_part[2],), first_epoch, True)
         if not receipts or epoch >= repetition.stored_epoch:

@@ -5,6 +5,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -20,13 +21,7 @@ from streamscale.api.connectors import (
     RestorePendingError,
     SinkBehindError,
 )
-from streamscale.connectors.postgres.chunks import (
-    RAISE_BOUND,
-    SELECT_BOUND,
-    WAIT_FOR_CALLS,
-    encode_bound,
-    select_remainder,
-)
+from streamscale.connectors.postgres.chunks import SELECT_BOUND, get_bound_epoch, select_remainder
 from streamscale.connectors.postgres.row_locks import build_row_locks
 from streamscale.connectors.postgres.second_database import RECORD_RECEIPT, SELECT_RECEIPTS
 from streamscale.connectors.postgres.statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
@@ -176,6 +171,15 @@ def compute_destination_id(dsn: str, table: str) -> str:
     return xxhash.xxh3_64_hexdigest(repr([*address, table]).encode())
 
 
+@cache
+def query_table_id(dsn: str, table: str) -> tuple[Any, ...]:
+    """Return a value that is equal for every spelling of the address and name of one table."""
+    options: dict[str, Any] = {**_CONNECTION_DEFAULTS, **psycopg.conninfo.conninfo_to_dict(dsn)}
+    with psycopg.connect(prepare_threshold=None, **options) as connection:
+        query = "SELECT pg_postmaster_start_time(), current_database(), %s::regclass::oid"
+        return tuple(connection.execute(query, [Identifier(*table.split(".")).as_string()]).fetchall()[0])
+
+
 def _get_part_cursor(part_index: int) -> int:
     """Return the value of the column key_group in the row with the latest epoch that had a part of this index."""
     return -1 - part_index
@@ -183,7 +187,17 @@ def _get_part_cursor(part_index: int) -> int:
 
 def _completes_part(part: OutputPart) -> bool:
     """Return whether the call advances the part's cursor. Nothing verifies that for a custom sink without receipts."""
-    return part.deferred_calls is None and (part.call_history is None or part.previous is not None)
+    publication = part.custom_publication
+    return publication is None or (publication.deferred_calls is None and part.previous is not None)
+
+
+def _list_key_groups(part: OutputPart) -> list[int]:
+    """A custom sink's write advances the cursors of the whole part, whichever records it has selected."""
+    publication = part.custom_publication
+    key_groups: list[int] = np.unique(
+        publication.key_groups if publication and len(part.batch) else part.key_groups
+    ).tolist()
+    return key_groups
 
 
 def _format_commit_id(part: OutputPart, term_id: str, epoch: int) -> str:
@@ -264,17 +278,16 @@ class PostgresSession:
         """Return whether all tables of a custom sink have part, even those that have been renamed since."""
         values = {"term_id": part.term_id, "epoch": part.epoch}
         has_cursor = self._compose_sql(_HAS_PARTS, part, **values, key_groups=[_get_part_cursor(part.part_index)])
-        key_groups = np.unique(part.key_groups).tolist()
+        key_groups = _list_key_groups(part)
         has_rows = self._compose_sql(_IS_PUBLISHED_IN_ANY_TABLE, part, **values, key_groups=key_groups)
         return bool(self._select_row("SELECT {} AND {}", part, has_cursor, has_rows)[0])
 
-    def has_records(self, part: OutputPart) -> bool:
-        values = self._build_cursor_values(part) | {"key_groups": np.unique(part.key_groups).tolist()}
-        return bool(self._select_row("SELECT {}", part, self._compose_sql(_IS_PUBLISHED, part, **values))[0])
+    def has_legacy_calls(self, part: OutputPart) -> bool:
+        return get_bound_epoch(self._select_row("SELECT {}", part, self._compose_bound_sql(part))[0]) == part.epoch
 
     def publish_part(self, part: OutputPart, table: str, conflict_columns: list[str], max_row_count: int) -> None:
         values = self._build_cursor_values(part)
-        # A custom sink can divide a part's key groups among several calls, and the first advances the part's row.
+        # Another table of a custom sink may have advanced the part's row.
         values["key_groups"] = [each for each in values["key_groups"] if each >= 0] or values["key_groups"]
         published_check = self._compose_sql(_IS_PUBLISHED, part, **values)
         is_published, is_intact = self._select_row(
@@ -282,7 +295,7 @@ class PostgresSession:
         )
         if is_published and not _completes_part(part):
             return
-        if is_published and part.is_for_builtin_sink and (remainder := self._find_remainder(part)):
+        if is_published and not part.custom_publication and (remainder := self._find_remainder(part)):
             try:
                 self.publish_part(remainder, table, conflict_columns, max_row_count)
             except RejectedRecordsError as error:
@@ -312,15 +325,14 @@ class PostgresSession:
 
     def _find_remainder(self, part: OutputPart) -> OutputPart | None:
         """Return the records that remain of a part whose custom sink was interrupted and then replaced."""
-        self._connection.execute(self._format_query(WAIT_FOR_CALLS, part, part_index=part.part_index))
         values = {"term_id": part.term_id, "epoch": part.epoch, "key_groups": [_get_part_cursor(part.part_index)]}
-        has_cursor, bound = self._compose_sql(_HAS_PARTS, part, **values), self._compose_bound_sql(SELECT_BOUND, part)
+        has_cursor, bound = self._compose_sql(_HAS_PARTS, part, **values), self._compose_bound_sql(part)
         is_complete, encoded_bound = self._select_row("SELECT {}, {}", part, has_cursor, bound)
         return None if is_complete else select_remainder(part, encoded_bound)
 
-    def _compose_bound_sql(self, text: str, part: OutputPart, **values: int) -> Composable:
-        values |= {"part_index": part.part_index, "call_index": part.call_index}
-        return self._compose_sql(text, part, **values, term_id=part.term_id, name=self._table.as_string())
+    def _compose_bound_sql(self, part: OutputPart) -> Composable:
+        values = {"part_index": part.part_index, "term_id": part.term_id, "name": self._table.as_string()}
+        return self._compose_sql(SELECT_BOUND, part, **values)
 
     @contextmanager
     def _report_notices(self, part: OutputPart) -> Iterator[None]:
@@ -379,10 +391,10 @@ class PostgresSession:
             "term_id": part.term_id,
             "epoch": part.epoch,
             # Sorted, so that concurrent publishers lock the rows in the same order.
-            "key_groups": [*part_cursors, *np.unique(part.key_groups).tolist()],
+            "key_groups": [*part_cursors, *_list_key_groups(part)],
             "sink_cursor_id": sink_cursor_id,
-            "cursor_id": sink_cursor_id if part.is_for_builtin_sink else table_cursor_id,
-            "other_cursor_id": table_cursor_id if part.is_for_builtin_sink else sink_cursor_id,
+            "cursor_id": table_cursor_id if part.custom_publication else sink_cursor_id,
+            "other_cursor_id": sink_cursor_id if part.custom_publication else table_cursor_id,
         }
 
     def _build_advance(self, part: OutputPart, cursor_values: dict[str, Any], condition: Composable) -> bytes:
@@ -443,9 +455,6 @@ class PostgresSession:
         connection, records, key_groups = self._connection, part.batch.to_records(), part.key_groups.tolist()
         commit_id = _format_commit_id(part, part.term_id, part.epoch)
         advance_cursors = self._build_advance(part, self._build_cursor_values(part), self._build_intact_check(part))
-        if part.call_history and records:
-            bound = self._compose_bound_sql(RAISE_BOUND, part, key_group=min(key_groups), value=encode_bound(part))
-            advance_cursors += bound.as_bytes(connection)
         advance_cursors += lock_statements
         record_transaction = b"" if builder.has_row_identity() else self._transactions.build_record(part)
         accepted_statements = []

@@ -5,22 +5,13 @@ import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from functools import partial
 from typing import TYPE_CHECKING
 
-import numpy as np
-
-from streamscale.api.call_history import CallHistory
 from streamscale.api.connectors import OutputPart, RestorePendingError, Sink, SinkBehindError
-from streamscale.api.destination_calls import SinkCall
-from streamscale.connectors.active_parts import (
-    build_call_part,
-    find_active_part,
-    get_part_identity,
-    restore_call_state,
-    write_call,
-)
+from streamscale.api.custom_publication import CustomPublication
+from streamscale.connectors.atomic_sink import AtomicSink, find_active_part, get_part_identity
 from streamscale.connectors.extras import require_extra
+from streamscale.connectors.postgres.chunks import number_legacy_calls
 from streamscale.connectors.postgres.second_database import build_previous_output
 from streamscale.records.batch import Batch
 
@@ -35,7 +26,7 @@ _QUERY_CANCELED = "57014"
 _database_ids: dict[str, str] = {}  # by destination ID, which a custom sink may forward
 
 
-class PostgresSink(Sink):
+class PostgresSink(AtomicSink):
     """Inserts each record, a dictionary by column name, into an existing table ("name" or "schema.name").
 
     upsert_on names the columns of a unique index; a later record then updates the row with the same values.
@@ -54,72 +45,69 @@ class PostgresSink(Sink):
         self._max_row_count = _MAX_ROW_COUNT
         self._published_identity: tuple[object, ...] = ()  # of a part, since the latest record_publication call
 
-    def publish(self, part: OutputPart) -> None:
-        if not part.call_history and (active_part := find_active_part(part)) and self._has_receipts(active_part):
-            part = dataclasses.replace(part, previous=active_part.previous)
-        part = _extend_key_groups(restore_call_state(part))
-        if not (history := part.call_history):
-            self._publish_indexed_call(part)
-        elif (own_sink := _find_own_sink(part)) and not self._has_receipts(part):
-            self._publish_to_second_database(part, history, own_sink)
-        else:
-            self._publish_custom_call(part, history)
+    def shares_destination(self, other: AtomicSink) -> bool:
+        from streamscale.connectors.postgres.session import query_table_id
 
-    def _publish_to_second_database(self, part: OutputPart, history: CallHistory, own_sink: "PostgresSink") -> None:
+        if not isinstance(other, PostgresSink) or self._table.split(".")[-1] != other._table.split(".")[-1]:
+            return False
+        addresses = [(each._dsn, each._table) for each in (self, other)]
+        return addresses[0] == addresses[1] or query_table_id(*addresses[0]) == query_table_id(*addresses[1])
+
+    def get_write_options(self) -> object:
+        return frozenset(self._conflict_columns)
+
+    def write_legacy_calls(self, parts: list[OutputPart]) -> bool:
+        with self._use_session(parts[0]) as session:
+            if not session.has_legacy_calls(parts[0]):
+                return False
+        for part in number_legacy_calls(parts):
+            self.write_part(part)
+        return True
+
+    def write_part(self, part: OutputPart) -> None:
+        publication = part.custom_publication
+        if publication and (own_sink := _find_own_sink(part)) and not self._has_receipts(part):
+            self._write_to_second_database(part, publication, own_sink)
+        else:
+            self._write_to_database(part)
+
+    def _write_to_second_database(
+        self, part: OutputPart, publication: CustomPublication, own_sink: "PostgresSink"
+    ) -> None:
         """part.previous describes the database of own_sink, which stores the receipts of this one."""
         database_id = _database_ids[PostgresSink.get_receipt_destination_id(self)]
-        own_part = dataclasses.replace(part, part_index=history.part_index)
-        with own_sink._use_session(own_part) as session:
-            session.verify_previous_output(own_part, is_idempotent=bool(own_sink._conflict_columns))
+        with own_sink._use_session(part) as session:
+            session.verify_previous_output(part, is_idempotent=bool(own_sink._conflict_columns))
             own_sink._cursors_lost_at_s = None
             previous = build_previous_output(part, database_id, session.list_receipts(part, database_id))
 
         def record_receipt() -> None:
-            with own_sink._use_session(own_part) as session:
-                session.record_receipt(own_part, database_id)
-            if history.repetition:
-                history.repetition.last_parts[database_id] = part.term_id, part.epoch, history.part_index
+            with own_sink._use_session(part) as session:
+                session.record_receipt(part, database_id)
+            if publication.repetition:
+                publication.repetition.last_parts[database_id] = part.term_id, part.epoch, part.part_index
 
-        self._publish_custom_call(dataclasses.replace(part, previous=previous), history)
-        if part.deferred_calls is None:
-            record_receipt()
-        else:
-            part.deferred_calls.append(record_receipt)
-
-    def _publish_custom_call(self, part: OutputPart, history: CallHistory) -> None:
-        # The cursors of key groups have no part index, and the cursor of another index belongs to another part.
-        call = SinkCall(part.batch, part.key_groups, part.part_index)
-        part = dataclasses.replace(part, part_index=history.part_index)
-        write, is_written = partial(write_call, self._publish_indexed_call, part), partial(self._has_call, part)
-        if not len(call.batch):
-            write(call)
-            return
-        calls = history.get_calls(repr((PostgresSink.get_receipt_destination_id(self), get_part_identity(part))))
-        # A server loses a suffix of its transactions.
-        if (written_calls := calls.list_written_calls()) and not is_written(written_calls[-1]):
-            for lost_call in written_calls:
-                write(lost_call)
-        calls.publish_call(call, write, is_written)
+        self._write_to_database(dataclasses.replace(part, previous=previous))
+        assert publication.deferred_calls is not None
+        publication.deferred_calls.append(record_receipt)
 
     def _has_receipts(self, part: OutputPart) -> bool:
-        """Return whether part.previous describes this sink's database. Another one need not get every part."""
-        receipt_destination_id = part.call_history.receipt_destination_id if part.call_history else ""
-        return _database_ids[PostgresSink.get_receipt_destination_id(self)] == _database_ids.get(receipt_destination_id)
+        """Another database need not get every part."""
+        destination_id = part.custom_publication.receipt_destination_id if part.custom_publication else ""
+        return _database_ids[PostgresSink.get_receipt_destination_id(self)] == _database_ids.get(destination_id)
 
-    def _has_call(self, part: OutputPart, call: SinkCall) -> bool:
-        with self._use_session(part := build_call_part(part, call)) as session:
-            return session.has_records(part) or (part.deferred_calls is not None and session.has_complete_part(part))
-
-    def _publish_indexed_call(self, part: OutputPart) -> None:
-        if len(part.batch) or part.deferred_calls is None:
+    def _write_to_database(self, part: OutputPart) -> None:
+        publication = part.custom_publication
+        deferred_calls = publication.deferred_calls if publication else None
+        if len(part.batch) or deferred_calls is None:
             with self._use_session(part) as session:
-                if part.deferred_calls is not None and session.has_complete_part(part):
+                if deferred_calls is not None and session.has_complete_part(part):
                     return
                 session.publish_part(part, self._table, self._conflict_columns, self._max_row_count)
-        if part.deferred_calls is not None:
-            # The part's cursor shows that every table has its rows, so a repetition of this call writes it last.
-            repeated_part = dataclasses.replace(part, deferred_calls=None)
-            part.deferred_calls.append(lambda: self._publish_indexed_call(repeated_part))
+        if publication and deferred_calls is not None:
+            # The part's cursor shows that every table has its rows, so a repetition of this write advances it last.
+            repeated_part = dataclasses.replace(part, custom_publication=publication._replace(deferred_calls=None))
+            deferred_calls.append(lambda: self._write_to_database(repeated_part))
             return
         self._max_row_count = min(2 * self._max_row_count, _MAX_ROW_COUNT)
         self._cursors_lost_at_s = None
@@ -129,7 +117,7 @@ class PostgresSink(Sink):
         if self._published_identity != get_part_identity(part):
             # The next epoch verifies the cursor of every part, also of one that a subclass did not pass to publish.
             empty_part = dataclasses.replace(part, batch=Batch.from_records([], 0, []), key_groups=part.key_groups[:0])
-            PostgresSink.publish(self, empty_part)
+            self._write_to_database(empty_part)
         self._published_identity = ()
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:
@@ -209,21 +197,11 @@ def find_database_id(sink: Sink) -> str | None:
 
 def _find_own_sink(part: OutputPart) -> PostgresSink | None:
     """Return the subclass that passes part on, if part.previous describes its database."""
-    sink = part.call_history.sink if part.call_history and part.previous and find_active_part(part) else None
+    sink = (
+        part.custom_publication.sink if part.custom_publication and part.previous and find_active_part(part) else None
+    )
     if isinstance(sink, PostgresSink) and (
         type(sink).get_receipt_destination_id is PostgresSink.get_receipt_destination_id
     ):
         return sink
     return None
-
-
-def _extend_key_groups(part: OutputPart) -> OutputPart:
-    """Give each record a key group. Any of the call's suffices, because their cursors advance in one transaction."""
-    if len(part.key_groups) >= len(part.batch):
-        return part
-    if not len(part.key_groups) and part.call_history and part.call_history.is_part_empty():
-        # All records are dead letters. Their key groups still belong to this part alone.
-        part = dataclasses.replace(part, key_groups=part.call_history.key_groups)
-    if not len(part.key_groups):
-        raise ValueError(f"part.key_groups is empty, but part.batch has {len(part.batch)} records")
-    return dataclasses.replace(part, key_groups=np.resize(part.key_groups, len(part.batch)))

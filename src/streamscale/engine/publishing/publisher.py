@@ -14,7 +14,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from streamscale.api.call_history import CallHistory, RepetitionProgress
 from streamscale.api.connectors import (
     CursorsLostError,
     DeadLetter,
@@ -27,7 +26,8 @@ from streamscale.api.connectors import (
     Source,
 )
 from streamscale.api.context import get_context
-from streamscale.api.record_indexes import RecordIndexes, attach_record_indexes
+from streamscale.api.custom_publication import CustomPublication, RepetitionProgress
+from streamscale.api.record_indexes import attach_record_indexes
 from streamscale.api.sink_repair import (
     DEFERRAL_REASON,
     KEEP_PREFIX,
@@ -42,10 +42,10 @@ from streamscale.checkpoint.reader import read_output
 from streamscale.checkpoint.receipts import DestinationPeriod, SinkReceipt
 from streamscale.checkpoint.recent_output import RecentOutput, find_output
 from streamscale.checkpoint.references import OutputInfo, OutputRef
-from streamscale.connectors.active_parts import register_active_part
-from streamscale.connectors.files.file_sinks import FileSink
+from streamscale.connectors.atomic_sink import AtomicSink, register_active_part
 from streamscale.connectors.postgres.sink import PostgresSink, find_database_id
 from streamscale.connectors.rejections import InvalidValuesError
+from streamscale.engine.publishing.call_buffer import CallBuffer, UnidentifiedRecordError
 from streamscale.engine.publishing.destination_monitor import DestinationMonitor, find_loss, start_thread
 from streamscale.engine.publishing.rejection_history import RejectedIndexes, find_rejected_indexes, format_part_name
 from streamscale.engine.publishing.rewind_plan import find_unrepeated_terms
@@ -141,7 +141,6 @@ class Publisher:
         self._unavailable_epoch = 0  # the latest search has reported that output up to it may be gone
         # The records that are left out, once the checkpoint with their dead letters is committed.
         self._rejected_indexes_by_part: dict[OutputInfo, list[int]] = {}
-        self._call_histories: dict[OutputInfo, CallHistory] = {}  # of the queued parts that a custom sink has had
         self._dead_letters: list[DeadLetter] = []
         self._dead_letter_epoch = 0
         self.retry_at_s = 0.0
@@ -266,7 +265,6 @@ class Publisher:
             return None
         self.stall_reason, self.has_independent_failure = "", False
         self._rejected_indexes_by_part.pop(self._parts[0].info, None)
-        self._call_histories.pop(self._parts[0].info, None)
         self._repeated_infos.discard(self._parts[0].info)
         epoch = self._parts.pop(0).info.epoch  # It precedes that of info if lost parts were queued.
         if self._parts and self._parts[0].info.epoch == epoch:
@@ -291,7 +289,6 @@ class Publisher:
             return False
         sink = self._sinks[part.sink]
         destination_id = sink.get_receipt_destination_id()
-        part.is_for_builtin_sink = _is_builtin_sink(sink)
         part.previous = self._get_previous_output(part, destination_id)
         if part.sink not in self._verified_sinks:
             self._verify_cursors(part)
@@ -306,33 +303,33 @@ class Publisher:
             return self._publish_oldest_part()
         if part.part_index == _PLACEHOLDER_INDEX:
             return True
-        if not part.is_for_builtin_sink and _allows_dead_letters(part.sink, part.epoch):
-            # A sink that divides the part by index must get the same records as in the previous attempt.
-            self._omit_earlier_rejections(part)
-        if not part.is_for_builtin_sink:
-            history = CallHistory(part.part_index, part.key_groups, sink, destination_id)
-            history = self._call_histories.setdefault(self._parts[0].info, history)
-            is_repetition = part.epoch <= self._repetition_receipts.get(part.sink, (0, None))[0]
-            history.repetition = self._repetition_progress[part.sink] if is_repetition else None
-            part = dataclasses.replace(part, batch=attach_record_indexes(part.batch), call_history=history)
+        key_groups, buffer = np.unique(part.key_groups), None
+        if not _is_builtin_sink(sink):
+            if _allows_dead_letters(part.sink, part.epoch):
+                self._omit_earlier_rejections(part)  # One of several destinations may accept a dead letter.
+            part = dataclasses.replace(part, batch=attach_record_indexes(part.batch))
         indexes = np.delete(np.arange(len(part.batch)), self._rejected_indexes if len(part.batch) else [])
         if self._rejected_indexes:
             part = dataclasses.replace(part, batch=part.batch.take(indexes), key_groups=part.key_groups[indexes])
         try:
             if len(indexes) or destination_id:
-                _publish_part(sink, part)
+                if _is_builtin_sink(sink):
+                    sink.publish(part)
+                else:
+                    self._call_custom_sink(part, buffer := CallBuffer(part), key_groups)
+                sink.record_publication(part)
         except RejectedRecordsError as error:
             if self._omit_earlier_rejections(part):
                 return self._publish_oldest_part()
             if self._is_part_of_other_worker():
                 return True  # That worker commits the dead letters.
             self.has_independent_failure = isinstance(error, InvalidValuesError)
-            reasons = _convert_reasons(part, indexes, error.reasons)
+            reasons = _convert_reasons(buffer, error.reasons)
             must_defer = self._must_defer_dead_letters()  # It also queues the lost output that the records may need.
             is_final = are_parents_verified or self.has_independent_failure or not self._has_shared_database()
             if _allows_dead_letters(part.sink, part.epoch) and not (must_defer or is_final):
                 # Another worker may have repeated the parents between the rejection and their verification.
-                self.has_independent_failure = part.is_for_builtin_sink
+                self.has_independent_failure = _is_builtin_sink(sink)
                 return self._publish_oldest_part(are_parents_verified=True)
             self._reject_records(part, indexes, reasons, must_defer)
             return False
@@ -345,6 +342,25 @@ class Publisher:
             return self._publish_oldest_part()
         self._record_receipt(part, destination_id)
         return True
+
+    def _call_custom_sink(self, part: OutputPart, buffer: CallBuffer, key_groups: Array) -> None:
+        sink, info = self._sinks[part.sink], self._parts[0].info
+        is_repetition = part.epoch <= self._repetition_receipts.get(part.sink, (0, None))[0]
+        publication = CustomPublication(
+            part.part_index,
+            key_groups,
+            sink,
+            sink.get_receipt_destination_id(),
+            self._repetition_progress[part.sink] if is_repetition else None,
+            info in self._inherited_infos or info in self._repeated_infos,
+            buffer.add_call,
+            [] if part.previous else None,
+        )
+        with register_active_part(part := dataclasses.replace(part, custom_publication=publication)):
+            _require_synchronous_call(sink.publish, part)
+        buffer.write_calls()
+        for call in publication.deferred_calls or ():
+            call()
 
     def _add_repetition(self, sink: str, error: SinkBehindError, last_epoch: int) -> None:
         previous = self._repetitions.get(sink, Repetition(error, 0))
@@ -633,33 +649,17 @@ class Publisher:
 
 
 def _is_builtin_sink(sink: Sink) -> bool:
-    return getattr(sink.publish, "__func__", None) in (FileSink.publish, PostgresSink.publish)
+    return getattr(sink.publish, "__func__", None) is AtomicSink.publish
 
 
-def _publish_part(sink: Sink, part: OutputPart) -> None:
-    calls: list[Callable[[], None]] | None = [] if part.previous and not part.is_for_builtin_sink else None
-    if part.call_history:
-        part.call_history.start_publication(len(part.batch))
-    with register_active_part(dataclasses.replace(part, deferred_calls=calls)) as active_part:
-        _require_synchronous_call(sink.publish, active_part)
-    for call in calls or ():
-        call()
-    sink.record_publication(part)
-
-
-def _convert_reasons(part: OutputPart, indexes: Array, reasons: Mapping[int, str]) -> Mapping[int, str]:
-    """Return reasons by index in part, also if a custom sink has passed on those of a built-in sink's batch."""
-    batch = part.call_history.find_rejected_batch(reasons) if part.call_history else None
-    if batch is not None and isinstance(batch.input_indexes, RecordIndexes):
-        rows = np.searchsorted(indexes, batch.input_indexes).tolist()
-        return {rows[index]: reason for index, reason in reasons.items()}
-    if batch is not None and len(batch) != len(part.batch):
+def _convert_reasons(buffer: CallBuffer | None, reasons: Mapping[int, str]) -> Mapping[int, str]:
+    try:
+        return buffer.convert_reasons(reasons) if buffer else reasons
+    except UnidentifiedRecordError as error:
         raise _RepairRequiredError(
             "rejects a record of a batch that it has built, so its index in the part is unknown. Fix the destination, "
-            "derive the batch from part.batch, or raise a RejectedRecordsError with indexes in the part. "
-            f"The cause: {mark_private(min(reasons.items())[1])}"
-        )
-    return reasons
+            f"or derive the batch from part.batch. The cause: {mark_private(str(error))}"
+        ) from None
 
 
 def _require_synchronous_call(method: Callable[..., object], *arguments: object) -> None:

@@ -69,6 +69,7 @@ class _Discovery(NamedTuple):
     time_s: float = 0.0  # Unix time
     latest: MergePosition = START_POSITION
     watermark_ms: int | None = None  # the lowest ReadAhead.watermark_ms of the source's readers
+    reported_ms: int | None = None  # this reader's SourceTime.active_ms
 
 
 class SourceReader:
@@ -107,7 +108,9 @@ class SourceReader:
         self._latest = START_POSITION  # of the related sources, as of the last epoch in which they had records
         self._read_aheads: list[ReadAhead] = []  # of the last proposals
         self._discovery_due_s = self._discovery_allowed_s = self._may_lag_until_s = 0.0
-        self._is_discovery_delayed = self._detects_changes = False
+        self._is_discovery_delayed = self._detects_changes = self._is_listing_late = False
+        self._listing: tuple[int, _Discovery] | None = None  # the epoch of the latest Source.request_listing
+        self._reported_ms: int | None = None
         # Of the current epoch.
         self._epoch = self._record_limit = 0
         self._offsets: dict[int, int] = {}
@@ -142,6 +145,11 @@ class SourceReader:
         has_changed = self._source.may_have_new_partitions()
         is_due = start_s >= min(self._discovery_due_s, self._discovery_allowed_s if has_changed else math.inf)
         self._is_discovery_delayed, self._detects_changes = bool(has_changed) and not is_due, has_changed is not None
+        self._is_listing_late = False
+        if self._listing and self.partitions:
+            (epoch, current), has_changed, is_primary = self._listing, self._source.finish_listing(), True
+            is_due = has_changed is not None and (has_changed or is_due)
+            self._is_listing_late = has_changed is None or epoch < self._epoch
         if is_due:
             previous, self._discovery, start_cpu_s = self._discovery, current, time.thread_time()
             names = self._source.discover_partitions(self._names, is_primary)
@@ -194,6 +202,8 @@ class SourceReader:
         self._epoch, self._record_limit, self._offsets = epoch, record_limit, {}
         self._admitted = {name: entry for name, entry in self._admitted.items() if entry[0] > epoch}
         self._times.start_epoch(epoch, idle_rule)
+        if self._source.merges_by_event_time and self.partitions and self._source.request_listing():
+            self._listing = epoch, self._build_discovery()
         self._refresh_partitions()
 
     def propose_cut(self, has_in_band_watermarks: bool = False) -> CutProposal:
@@ -275,7 +285,8 @@ class SourceReader:
         steps = ReaderSteps(source_name, delay_ms, max_ms, merge_times_ms.tobytes(), lowest_times_ms.tobytes())
         if (read_ahead_ms := self._estimate_read_ahead_ms(self.partitions)) is not None:
             steps.read_ahead_ms = read_ahead_ms
-        limits_ms = [each.watermark_ms for each in self._list_discoveries() if each.watermark_ms is not None]
+        discoveries = self._list_discoveries() + [self._discovery] * self._is_listing_late
+        limits_ms = [each.watermark_ms for each in discoveries if each.watermark_ms is not None]
         steps.discovery_limit_ms = min(limits_ms, default=None)
         return steps
 
@@ -286,7 +297,11 @@ class SourceReader:
         return {index: partition.encode_state() for index, partition in changed.items()}
 
     def report_time(self) -> SourceTime:
-        return self._times.build_report(self.partitions)
+        report = self._times.build_report(self.partitions)
+        self._reported_ms = report.active_ms
+        if self._is_listing_late and report.active_ms is not None and self._discovery.reported_ms is not None:
+            report.active_ms = min(report.active_ms, self._discovery.reported_ms)
+        return report
 
     def get_unread_since_s(self) -> float | None:
         """Return a Unix time before which no unread record arrived: 0 if none is known, None if all are read."""
@@ -341,7 +356,7 @@ class SourceReader:
         horizons = [each.horizon for each in self._read_aheads if each.horizon]
         watermarks_ms = [each.watermark_ms for each in self._read_aheads if each.source_index == self._source_index]
         watermark_ms = min([each for each in watermarks_ms if each is not None], default=None)
-        return _Discovery(time.time(), min([self._latest, *horizons]), watermark_ms)
+        return _Discovery(time.time(), min([self._latest, *horizons]), watermark_ms, self._reported_ms)
 
     def _list_series_times_ms(self) -> list[Array]:
         return [each.list_remaining_times_ms() for each in self._times.list_active_series(self.partitions)]
