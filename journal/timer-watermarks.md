@@ -23,3 +23,15 @@ The demand that was dropped: that a live run equals its replay beside a silent p
 - `sort_by_time` releases records in one order for all keys, so a new key after it is in order too.
 - Below a source without `time`, a window's results no longer fire timers; the watermark fires them after the epoch's records.
 - Each timer operator now costs one broadcast per reader and epoch. No wide job with timers was measured.
+
+## Idle timeouts at the end of the input
+
+After all input had been silent for the idle timeout, the watermark passed each partition that ended over 5 s before the latest, unless it was seen to lag.
+A lag that began during a stop was not seen, and its buffered records were late.
+
+| Option | Outcome |
+| --- | --- |
+| Never pass a partition while all are silent | Not built. It needs no detection of lags, but a replay of finite input would emit nothing after the end of its shortest file |
+| Pass it once another is `idle_timeout_s` of event time ahead | Chosen. In-band watermarks already use that bound. The last windows beside a partition that ends 5 to 30 s early now stay open |
+
+The detection of steady lags stays, for those that exceed the timeout.

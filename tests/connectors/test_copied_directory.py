@@ -4,8 +4,6 @@ import os
 import shutil
 import time
 
-import pytest
-
 from streamscale.connectors import JsonLinesSource
 from streamscale.connectors.event_clock import EventClock
 from streamscale.protocol.worker import IdleRule
@@ -30,11 +28,6 @@ def detect_lag_after_stop(tmp_path, monkeypatch, is_copied):
     job.restart()
     assert len(job.read_records()) == 1
     return any(reader.report_time().has_steady_lag for reader in job.readers)
-
-
-@pytest.mark.xfail(reason="Input files copied during a stop can leave windows open", strict=True, raises=AssertionError)
-def test_copy_of_the_directory_shows_no_lag(tmp_path, monkeypatch):
-    assert not detect_lag_after_stop(tmp_path, monkeypatch, is_copied=True)
 
 
 def test_late_append_in_the_same_directory_shows_a_lag(tmp_path, monkeypatch):

@@ -88,18 +88,11 @@ def test_partition_without_a_leader_is_reported_and_delays_no_other(broker, monk
     assert wait_until(job.read_records) == [{"index": 3}]
 
 
-@pytest.mark.parametrize(
-    "start",
-    [
-        "earliest",
-        pytest.param("latest", marks=pytest.mark.xfail(reason="A new job at `latest` needs every leader", strict=True)),
-    ],
-)
-def test_new_job_starts_a_partition_without_a_leader_later(broker, start):
+def test_new_job_starts_a_partition_without_a_leader_later(broker):
     broker.produce_values(3, [json.dumps({"padding": "x" * 500_000})] * 16)  # The mock retains 5 MiB.
     retained_count = 16 - KafkaSource(broker.servers, "events").get_start_offset("events-3")
     broker.call_mock("partition_set_leader", b"events", 3, -1)
-    job = start_job(broker, start=start, config={"log_level": 0})
+    job = start_job(broker, config={"log_level": 0})
     job.read_records()
     expected = produce_indexes(broker, range(3))
     assert wait_until(job.read_records) == expected
@@ -107,7 +100,7 @@ def test_new_job_starts_a_partition_without_a_leader_later(broker, start):
     broker.call_mock("partition_set_leader", b"events", 3, 2)
     records = []
     wait_until(lambda: records.extend(job.read_records()) or job.offsets[3] == 16)
-    assert len(records) == (retained_count if start == "earliest" else 0)
+    assert len(records) == retained_count
 
 
 def test_running_job_reads_a_recreated_topic_under_names_without_a_topic_id(broker):

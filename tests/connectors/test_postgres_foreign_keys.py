@@ -4,6 +4,7 @@ import math
 
 import pytest
 import xxhash
+from psycopg.conninfo import make_conninfo
 
 from streamscale import Batch, get_context
 from streamscale.api.sink_repair import get_dead_letter_variable
@@ -234,3 +235,13 @@ def test_parent_is_verified_with_the_receipt_that_is_not_announced_yet(object_st
         if group.due_time_s < math.inf:
             group.publish_next(group.select_publisher())
     assert (job.get_results(), group.take_dead_letters(3)) == (([1, 2], [1, 2], []), [])
+
+
+def test_idle_parent_with_another_address_is_verified(object_store, postgres_dsn, monkeypatch):
+    monkeypatch.setattr(get_context(), "variables", {get_dead_letter_variable("items"): "99"})
+    alias_dsn = make_conninfo(postgres_dsn, host="localhost")
+    job = OrderJob(object_store, postgres_dsn, ("orders", "items"), orders=alias_dsn)
+    lose_second_order(job)
+    job.commit_ids(items=[1])
+    job.run_worker()
+    assert job.get_results() == ([1, 2], [1, 2, 1], [])

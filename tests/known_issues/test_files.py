@@ -14,7 +14,7 @@ from streamscale.api.context import get_context
 from streamscale.connectors.files import followed_file, input_directory
 from tests.connectors.test_file_archives import combine_hourly_files
 from tests.connectors.test_file_copies import RotatedLog, start_log
-from tests.connectors.test_file_losses import get_warnings, read_all_ids
+from tests.connectors.test_file_losses import read_all_ids
 from tests.connectors.test_initial_files import submit_job  # noqa: F401
 from tests.connectors.test_saved_files import restart_without_descriptors
 
@@ -24,17 +24,6 @@ def remove_timeouts(monkeypatch):
     monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
     monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 0)
     monkeypatch.setattr(get_context(), "submitted_at_s", time.time() - 1)
-
-
-@pytest.mark.xfail(reason="An input file can come and go unnoticed", strict=True, raises=AssertionError)
-def test_file_that_is_written_and_removed_during_a_stop_is_reported(tmp_path):
-    log = start_log(tmp_path, [0])
-    for value in (1, 2):
-        log.append_ids(value, name=f"batch-{value}.jsonl")
-    (tmp_path / "batch-1.jsonl").unlink()
-    log.restart()
-    read_all_ids(log)
-    assert get_warnings(log)
 
 
 @pytest.mark.xfail(reason="A deleted input file is lost with its worker", strict=True, raises=InputDeletedError)

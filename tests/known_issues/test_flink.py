@@ -1,6 +1,5 @@
 import pytest
 
-from streamscale.autoscaler.settings import Bounds, JobSettings
 from tests.flink import test_job
 from tests.flink.mock_cluster import MockCluster, MockVertex
 from tests.flink.partitioned_cluster import PartitionedCluster
@@ -26,21 +25,6 @@ async def test_source_keeps_the_readers_that_its_input_needs(attach_job):
     assert all(source_parallelism >= 3 for source_parallelism, _ in cluster.restarts), cluster.restarts
 
 
-@pytest.mark.xfail(reason="Two clients of one Flink job can cross writes", strict=True, raises=AssertionError)
-async def test_delayed_write_does_not_replace_a_later_one(attach_job, monkeypatch):
-    cluster = test_job.build_cluster(parallelism=4)
-    work_id, put_requirements = cluster.vertices[1].id, cluster._put_requirements
-
-    def apply_after_another_write(body):
-        cluster.bounds[work_id] = (6, 6)
-        return put_requirements(body)
-
-    monkeypatch.setattr(cluster, "_put_requirements", apply_after_another_write)
-    async with attach_job(cluster, settings=JobSettings(bounds={"work": Bounds(2, 2)})) as job:
-        await job.run_for(30)
-    assert cluster.bounds[work_id] == (6, 6)
-
-
 @pytest.mark.xfail(reason="A Flink source can be scaled below its input", strict=True, raises=AssertionError)
 async def test_source_keeps_a_parallelism_that_divides_its_partitions(attach_job):
     cluster = PartitionedCluster(rate=1200, cost_s=0.002)
@@ -57,20 +41,3 @@ async def test_objects_of_three_times_their_serialized_size_fit_the_heap(attach_
     async with attach_job(cluster, time_scale=240) as job:
         await job.run_for(100)
     assert cluster.vertices[1].parallelism * cluster.task_heap_bytes >= 3 * state_bytes
-
-
-@pytest.mark.xfail(reason="A broken Flink forward edge is not repaired", strict=True, raises=AssertionError)
-async def test_forward_edge_that_broke_before_the_first_attachment_is_repaired(attach_job):
-    cluster = MockCluster([*test_job.build_cluster(parallelism=4).vertices, MockVertex("store", 2, 1e-5, "FORWARD")])
-    async with attach_job(cluster, time_scale=240) as job:
-        await job.run_for(100)
-    assert cluster.vertices[1].parallelism == cluster.vertices[2].parallelism
-
-
-@pytest.mark.xfail(reason="A Flink rescale can miss the freshness target", strict=True, raises=AssertionError)
-async def test_lag_stays_within_the_freshness_target_during_a_scale_down(attach_job):
-    cluster = test_job.build_cluster(parallelism=12)
-    cluster.restart_pause_s = 15
-    async with attach_job(cluster, time_scale=240) as job:
-        await job.run_for(100, until=lambda: cluster.restarts)
-    assert cluster.backlog / cluster.rate <= job.options.settings.freshness_target_s

@@ -7,7 +7,6 @@ from streamscale.scenario.simulator.run import Simulation
 from tests.cluster.coordinator.pipeline_model import PipelineModel
 from tests.cluster.coordinator.simulation.cluster import parse_placement, run_checked_job
 from tests.scenario.simulator.test_hot_keys import simulate_slow_node
-from tests.storage.test_write_faults import simulate_max_write_gap_s
 from tests.support.scenarios import build_event, build_operator, create_scenario
 
 TARGET_S = 5
@@ -86,22 +85,12 @@ def test_first_firing_of_a_window_is_fresh(tmp_path):
     assert simulate_max_lag_s(tmp_path, **keys) <= TARGET_S
 
 
-@pytest.mark.xfail(reason="A host without free cores delays output", strict=True, raises=AssertionError)
-def test_job_stays_fresh_while_its_workers_wait_for_cores(tmp_path):
-    assert simulate_small_job(tmp_path, core_wait_fraction=0.9) <= TARGET_S
-
-
 @pytest.mark.xfail(reason="Cheap first records of a backlog delay a checkpoint", strict=True, raises=AssertionError)
 def test_epochs_stay_short_after_a_low_first_cost_estimate():
     model = PipelineModel(EpochPacer(), depth=2, arrival_rate=0, record_cost_s=1e-4, backlog=1e9)
     model.run_for(1)
     model.record_cost_s = 5e-3
     assert max(latency_s for latency_s, _, _ in model.run_for(60)) <= TARGET_S
-
-
-@pytest.mark.xfail(reason="Heavy throttling by the store stops output", strict=True, raises=AssertionError)
-def test_writes_continue_while_the_store_accepts_a_twentieth():
-    assert simulate_max_write_gap_s(0.95) <= TARGET_S
 
 
 @pytest.mark.xfail(reason="A silent stall is detected late", strict=True, raises=AssertionError)

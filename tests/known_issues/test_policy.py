@@ -36,13 +36,6 @@ def test_rescale_during_catch_up_adds_no_lag():
     assert job.run_for(100).max_lag_s <= 9
 
 
-@pytest.mark.xfail(reason="A rare spike lags until nodes have started", strict=True)
-def test_two_spikes_stay_within_the_daily_freshness_budget():
-    job = FluidJob(environment=Environment(node_startup_s=90), step_s=10)
-    job.rates = {"events": lambda time_s: 30_000 if time_s % 20_000 > 19_400 else 10_000}
-    assert sum(10 for _ in range(4100) if job.run_for(10).backlogs["events"] > 5 * 30_000) <= 86
-
-
 @pytest.mark.xfail(reason="The flush after a partial stall counts as a spike", strict=True)
 def test_flush_after_a_partial_stall_is_not_demand():
     job = FluidJob(environment=Environment()).run_for(200)

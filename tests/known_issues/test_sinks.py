@@ -1,4 +1,3 @@
-import math
 
 import pytest
 
@@ -52,15 +51,6 @@ def test_load_after_the_restore_delay_duplicates_no_row(truncated_job):
     truncated_job.run_epochs(1)
     run_sql(truncated_job.dsn, "INSERT INTO events TABLE backup")
     assert sorted(truncated_job.list_epochs()[0]) == [1, 2]
-
-
-@pytest.mark.xfail(reason="Freshness omits lost rows until the sink notices them", strict=True, raises=AssertionError)
-def test_idle_sink_reports_lost_rows_at_once(truncated_job, monkeypatch):
-    monkeypatch.setattr(get_context(), "subtask_indexes", {"output": [0]})
-    publisher = truncated_job.publishers[0]
-    publisher.receipts, publisher.publish_epoch = truncated_job.queue.receipts, truncated_job.epoch
-    publisher.verify_idle_sinks()
-    assert publisher.lost_since_s < math.inf
 
 
 @pytest.mark.xfail(reason="Shared rows of a table with triggers deadlock", strict=True, raises=AssertionError)

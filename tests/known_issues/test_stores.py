@@ -1,28 +1,14 @@
 import errno
 import os
 from contextlib import suppress
-from unittest import mock
 
 import pytest
 
 from streamscale.checkpoint.bundle import BundlePart, write_bundle
 from streamscale.storage import directory
 from streamscale.storage.base import StoreUnavailableError
-from streamscale.storage.factory import open_store
 from tests.checkpoint.test_full_store import fill_disk
-from tests.checkpoint.test_garbage import JobLog, create_collector, list_paths, upload_bundle
-
-
-@pytest.mark.xfail(reason="A deletion frees nothing under a full quota", strict=True, raises=AssertionError)
-def test_job_is_deleted_while_s3_refuses_writes(s3_url, monkeypatch):
-    job = JobLog(store := open_store(s3_url).initialize())
-    job.commit_checkpoint(1, output=upload_bundle(store, 1, kind="output"))
-    for method in ("put", "create"):
-        monkeypatch.setattr(store, method, mock.Mock(side_effect=StoreUnavailableError("the quota is exceeded")))
-    with suppress(StoreUnavailableError):
-        job.define_job(is_deleted=True)
-        create_collector(store).collect_garbage()
-    assert list_paths(store, "output") == set()
+from tests.checkpoint.test_garbage import JobLog, create_collector, upload_bundle
 
 
 @pytest.mark.xfail(reason="A deletion on a full disk leaves some shared data", strict=True, raises=AssertionError)

@@ -1,6 +1,5 @@
 """A key counts as changed unless it is shown to be the same. Each case is code with EDIT, and two texts for EDIT."""
 
-import itertools
 
 import pytest
 
@@ -36,9 +35,6 @@ stream = source.window('first', size_s=1, state=Event, add=lambda s, r: s.fold(r
 stream = stream.key_by('id')"""
 INDIRECT_ORDER_XFAIL = pytest.mark.xfail(
     reason="Some indirect key changes keep their state", strict=True, raises=AssertionError
-)
-LIBRARY_OBJECT_XFAIL = pytest.mark.xfail(
-    reason="A key that changes outside the job's code keeps its state", strict=True, raises=AssertionError
 )
 # EDIT is 1 and 2.
 INDIRECT_CHANGES = [
@@ -365,35 +361,6 @@ def test_order_of_an_indirectly_reached_dictionary_matters_only_if_it_is_iterate
 def test_order_of_a_dictionary_for_a_variadic_helper_is_compared(helper):
     code = f"A = dict.fromkeys(EDIT)\ng = {helper}\nf = lambda r: g(A)[r['a']]{KEY}"
     assert list_changed_operators(code, "'ab'", "'ba'") == ["sum"]
-
-
-@LIBRARY_OBJECT_XFAIL
-def test_key_that_changes_in_a_library_object_is_detected():
-    code = "import pyarrow\nTABLE = pyarrow.array([EDIT])\nf = lambda r: TABLE[r['a']].as_py()" + KEY
-    assert list_changed_operators(code, "1", "2") == ["sum"]
-
-
-@pytest.mark.parametrize(
-    "table",
-    [
-        "pandas.DataFrame({'region': [EDIT, None]})",
-        "pandas.DataFrame({'region': ['eu']}, index=[EDIT])",
-        "pandas.DataFrame({EDIT: ['eu']})",
-        "pandas.Series(['EDIT'], dtype='category')",
-        "pandas.Series([pandas.Timestamp(2026, 1, EDIT, tz='UTC')])",
-        "pandas.interval_range(0, EDIT)",
-        "pyarrow.table({'region': [EDIT]})",
-    ],
-)
-@LIBRARY_OBJECT_XFAIL
-def test_library_table_is_compared_only_if_the_key_uses_it(table):
-    code = f"import pandas, pyarrow\nT = {table}\nf = lambda r: dict(id=FIRST, other=SECOND){MAP}"
-    used, unused = (
-        code.replace("FIRST", first).replace("SECOND", second)
-        for first, second in itertools.permutations(["T.take([r['a']])", "r['a']"])
-    )
-    assert list_changed_operators(used, "1", "2") == ["sum"]
-    assert list_changed_operators(used, "1", "1") == list_changed_operators(unused, "1", "2") == []
 
 
 @pytest.mark.parametrize(

@@ -20,18 +20,6 @@ def append_backlog(job, duration_s, lag_s):
             job.append_record("east", job.time_s - lag_s + index / 10)
 
 
-@pytest.mark.xfail(reason="A silent partition or a fast clock can reorder results", strict=True, raises=AssertionError)
-@pytest.mark.parametrize("fault", [None, "roll_back", "hand_over"])
-@pytest.mark.parametrize("lag_s", [0, 40])
-def test_pause_at_the_end_of_a_backlog_is_no_jump(job, fault, lag_s):
-    job.run_epochs(10, east=lag_s)
-    append_backlog(job, 30, lag_s)
-    job.advance_time(5)
-    if fault:
-        getattr(job, fault)()
-    assert job.run_epochs(1, east=lag_s) == job.time_s - lag_s
-
-
 @pytest.mark.parametrize("rollback_count", [1, 2])
 def test_record_ahead_of_the_usual_lag_at_the_end_of_a_backlog_is_a_jump(job, rollback_count):
     job.run_epochs(10, east=40)

@@ -68,15 +68,15 @@ def test_partition_becomes_idle_beside_a_sparse_one(job, interval_s):
     assert watermark_s == job.time_s
 
 
-@pytest.mark.parametrize("end_s", [11, 5000])
-def test_input_ends_at_the_latest_time_if_a_partition_had_stopped_before(job, end_s):
+@pytest.mark.parametrize(("end_s", "expected_s"), [(31, 1), (32, 32), (5000, 5000)])
+def test_input_ends_at_the_latest_time_if_a_partition_had_stopped_a_timeout_before(job, end_s, expected_s):
     job.append_record("east", end_s)
-    assert (job.run_epochs(30), job.run_epochs(5)) == (1, end_s)
+    assert (job.run_epochs(30), job.run_epochs(35)) == (1, expected_s)
 
 
 def test_partition_that_stopped_shortly_before_an_outage_holds_the_watermark_after_it(job):
     job.run_epochs(10, east=0)
-    assert job.run_epochs(100) == job.run_epochs(15, east=0) == 11
+    assert job.run_epochs(100) == job.run_epochs(15, east=0) == 1
 
 
 def test_producer_whose_clock_is_ahead_makes_no_partition_idle_during_an_outage(live_job):
@@ -193,8 +193,8 @@ def test_source_with_a_series_that_always_lags_holds_the_watermark_beside_one_th
     job = create_job({"events": SeriesSource(["east"]), "catalog": SeriesSource(["west", "north"])})
     job.advance_time(20)
     job.run_epochs(60, east=0, west=10, north=0)
-    job.run_epochs(20, east=0, west=10)
-    assert job.run_epochs(100) == 90
+    job.run_epochs(40, east=0, west=10)
+    assert job.run_epochs(100) == 110
 
 
 def test_old_records_between_two_distant_polls_do_not_end_a_steady_lag(live_job):

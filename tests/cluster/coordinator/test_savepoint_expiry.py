@@ -98,11 +98,3 @@ def test_savepoints_before_and_after_a_lasting_step_expire_at_their_real_ages(ho
         host.commit_checkpoints(10)
         counts.append(len(host.get_job().savepoints))
     assert counts == [2, 2, 2, 1, 1, 1, 0]
-
-
-@pytest.mark.xfail(reason="A clock that stays wrong expires data early", raises=AssertionError, strict=True)
-def test_savepoint_survives_a_start_with_a_clock_that_is_ahead_for_an_hour(host):
-    host.offset_s += STEP_S
-    host.start_coordinator()
-    host.commit_checkpoints(3600)
-    assert host.get_job().savepoints

@@ -72,14 +72,14 @@ def test_lag_that_became_steady_holds_the_watermark(job):
 @pytest.mark.parametrize("lead_s", [0, 3])
 def test_timely_series_that_ended_earlier_does_not_hold_the_watermark(job, lead_s):
     job.run_epochs(10, east=0, west=-lead_s)
-    job.run_interruption((40, {"east": 0, "west": -lead_s}), (15, {"east": 0}))
-    assert job.run_epochs(70) == 85
+    job.run_interruption((40, {"east": 0, "west": -lead_s}), (35, {"east": 0}))
+    assert job.run_epochs(70) == 105
 
 
-def test_short_lag_does_not_hold_the_watermark(job):
+def test_short_lag_holds_the_watermark(job):
     job.run_epochs(10, east=0, west=0)
     job.run_interruption((15, {"east": 0}), (5, {"east": 0, "west": 15}), (50, {}))
-    assert job.run_epochs(70) == 50
+    assert job.run_epochs(70) == 35
 
 
 def test_series_with_origin_append_times_whose_lag_grew_holds_the_watermark(job):
@@ -100,3 +100,12 @@ def test_series_whose_lag_grew_by_more_than_the_timeout_holds_the_watermark(job)
     job.run_epochs(40, east=0, west=10)
     job.run_interruption((50, {"east": 0}), (40, {"east": 0, "west": 60}))
     assert job.run_epochs(70) <= 110
+
+
+def test_partition_that_began_to_lag_during_a_stop_holds_the_watermark_in_an_outage(monkeypatch):
+    job = WatermarkJob(monkeypatch, {"events": SeriesSource(["east", "west"])})
+    job.run_epochs(10, east=0, west=0)
+    job.advance_time(15, east=0)
+    job.advance_time(40, east=0, west=15)
+    job.roll_back()
+    assert job.run_epochs(100) == 50

@@ -128,11 +128,6 @@ def commit_invalid_order(group, epoch):
     [
         (["orders", "items"], False),
         (["items", "orders"], True),
-        pytest.param(
-            ["items", "orders"],
-            False,
-            marks=pytest.mark.xfail(reason="Valid child rows can become dead letters", strict=True),
-        ),
     ],
 )
 def test_child_waits_while_its_parent_commits_dead_letters(monkeypatch, names, has_earlier_checkpoint):

@@ -95,13 +95,22 @@ class PublisherGroup:
         return any(each.queue_lost_output() for each in self._list_related_publishers(publisher) if each not in peers)
 
     def _has_shared_database(self, publisher: Publisher) -> bool:
-        database_id = publisher.find_database_id()
-        return database_id is not None and sum(each.find_database_id() == database_id for each in self._order) > 1
+        related = self._list_related_publishers(publisher)
+        return publisher.find_database_id() is not None and any(each.find_database_id() for each in related)
 
     def _list_related_publishers(self, publisher: Publisher) -> list[Publisher]:
-        """Omit the sinks of other PostgreSQL databases: no foreign key refers to them, and a query there can hang."""
-        others, database_id = [each for each in self._order if each is not publisher], publisher.find_database_id()
-        return [each for each in others if database_id is None or each.find_database_id() in (database_id, None)]
+        """Omit the later sinks of other addresses, where a query can hang. An earlier one may be an alias."""
+        declared, database_id = list(self._publishers.values()), publisher.find_database_id()
+        return [
+            each
+            for each in self._order
+            if each is not publisher
+            and (
+                declared.index(each) < declared.index(publisher)
+                or database_id is None
+                or each.find_database_id() in (database_id, None)
+            )
+        ]
 
     def _has_unpublished_predecessor(self, publisher: Publisher) -> bool:
         """Return whether another worker has yet to publish a part of a sink that is declared before publisher."""

@@ -6,6 +6,9 @@ peers were silent too. That was an outage, after which the input may still deliv
 An epoch's input arrived between the start of the previous epoch and its own completion. A fault or a slow job widens
 that interval. A timeout takes the shortest silence that the intervals allow and an outage the longest, so an input is
 never idle earlier than in an undisturbed run. All times are Unix times, and checkpoints store them.
+
+Once all inputs have been silent for the idle timeout, one that the others have passed by that much event time does not
+keep the watermark from reaching them, as at the end of a replay.
 """
 
 import math
@@ -18,9 +21,6 @@ import msgspec
 
 from streamscale.protocol.worker import NO_WATERMARK_MS, IdleRule, SourceTime
 
-# An input that ends further before the latest one did not stop together with it. Once all have been silent for the idle
-# timeout, it does not keep the watermark from reaching the others, as at the end of a replay.
-_MAX_STOP_SKEW_MS = 5000
 _STORED_TIME_FRACTION = 0.03  # of the idle timeout: the precision with which checkpoints store the times of input
 _TIME_FRACTION = 0.001  # the same in memory, which bounds the number of _Input elements
 
@@ -90,7 +90,7 @@ class SourceActivity:
         self._epoch, self._start_s, self._min_silence_s = epoch, start_s, start_s - inputs[-1].arrived_by_s
         trailing_ms, silence_s = self.rule.trailing_ms, 0.0 if self._has_input else self._max_silence_s
         if self._min_silence_s > timeout_s and not (has_discoveries or report.has_append_times):
-            trailing_ms = report.latest_ms - _MAX_STOP_SKEW_MS
+            trailing_ms = report.latest_ms - round(timeout_s * 1000)
             if report.active_ms is not None:
                 time_ms = report.latest_ms if report.outage_ms is None else report.outage_ms
                 self.report = msgspec.structs.replace(report, active_ms=time_ms)
@@ -124,7 +124,7 @@ class SourceActivity:
         peers = activities.values()
         min_silence_s = min(0.0 if each._has_discoveries else each._min_silence_s for each in peers)
         max_silence_s = min(each._max_silence_s for each in peers)
-        trailing_ms = max(each._get_end_time_ms() for each in peers) - _MAX_STOP_SKEW_MS
+        end_ms = max(each._get_end_time_ms() for each in peers)
         names = set()
         for name, each in activities.items():
             report, outage_s = each.report, math.inf
@@ -138,7 +138,7 @@ class SourceActivity:
             if not report.has_append_times:
                 is_idle |= each._min_silence_s - outage_s > report.idle_timeout_s
                 if min_silence_s > report.idle_timeout_s and not report.has_steady_lag:
-                    is_idle |= each._get_end_time_ms() < trailing_ms
+                    is_idle |= each._get_end_time_ms() < end_ms - report.idle_timeout_s * 1000
             if is_idle and not each._has_discoveries and each._blocked_at_s is None:
                 names.add(name)
         return names
