@@ -135,6 +135,8 @@ class TopicMonitor:
 
     def query_offset(self, number: int, position: str | int) -> int:
         """Return the "earliest" or "latest" offset, or the first whose timestamp is at least position."""
+        if number not in self._metadata.partition_numbers:  # Another worker found it. The client caches the leaders.
+            self._adopt_metadata(self._query_metadata())
         deadline_s = time.monotonic() + REQUEST_TIMEOUT_S
         while error := _get_offset_error(
             request := self._request_offsets([number], position, self._isolation_level)[number]
