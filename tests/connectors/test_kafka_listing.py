@@ -65,7 +65,7 @@ def add_partition(broker):
 def test_watermark_does_not_pass_the_records_of_an_undiscovered_partition(topic):
     add_partition(topic.broker)
     topic.admit_partition("events-1")
-    topic.run_until(lambda: topic.in_band_ms == 14_000)
+    topic.run_until(lambda: topic.reported_ms == 14_000 and 15_000 in topic.times_ms)
     assert {11_000, 15_000} <= set(topic.times_ms)
 
 
