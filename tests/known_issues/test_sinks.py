@@ -1,4 +1,3 @@
-
 import pytest
 
 from streamscale import get_context

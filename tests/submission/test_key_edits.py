@@ -1,6 +1,5 @@
 """A key counts as changed unless it is shown to be the same. Each case is code with EDIT, and two texts for EDIT."""
 
-
 import pytest
 
 from streamscale.cluster.controller.compatibility import find_data_losses

@@ -209,6 +209,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     committed_epoch: int = 0
     last_commit_time_s: float | None = None
     freshness_s: float | None = None  # estimated age of the oldest source event that no commit covers
+    hold_delay_s: float = 0.0  # the part of it that sort_by_time waits for a slow input, which no capacity shortens
     # Nodes of placement that are unreachable or refuse subtasks that fit on no other node. The job waits until a
     # node joins, or for a RescaleRequest, which is applied as a restart whenever the job is not running.
     lost_nodes: tuple[str, ...] = ()

@@ -113,7 +113,8 @@ class AutoscalingDriver:
             load_slots = sum([group.load_slots for group in outcome.decision.groups.values()]) if outcome else None
             status, managed = self.build_status(job, now_s), self.loop.jobs.get(job.name)
             if managed and job.summary and status.is_over_target:
-                managed.autoscaler.observe_freshness(job.summary_time_s, job.summary.freshness_s or 0.0)
+                freshness_s = (job.summary.freshness_s or 0.0) - job.summary.hold_delay_s
+                managed.autoscaler.observe_freshness(job.summary_time_s, freshness_s)
             point = TimelinePoint.from_status(now_s, status, job.parallelism, load_slots)
             self._archive.records[job.name].timeline.add_point(point)
 

@@ -208,7 +208,8 @@ class TrackedJob:
         for name, operator in metrics.operators.items():
             if operator.subtask_count == self.parallelism.get(self.graph.group_names.get(name, "")):
                 self._state_bytes[name] = operator.state_bytes
-        return msgspec.structs.replace(metrics, time_s=self.summary_time_s, freshness_s=self.summary.freshness_s or 0.0)
+        freshness_s = (self.summary.freshness_s or 0.0) - self.summary.hold_delay_s
+        return msgspec.structs.replace(metrics, time_s=self.summary_time_s, freshness_s=freshness_s)
 
     def get_deployed_graph(self) -> JobGraph:
         """Return the graph with the bounds that were committed together with self.parallelism."""

@@ -30,6 +30,8 @@ def build_summary(
         rescale = None
     epochs = state.attempt.epochs if isinstance(state, WithAttempt) else None
     awaits_placement = retries.lost_nodes or (not assignment.placement and job_state != "cancelled")
+    freshness_s = context.freshness.report_freshness_s(now_s)
+    hold_delay_s = max(0.0, epochs.watermarks.get_hold_delay_s(now_s) - freshness_s) if epochs else 0.0
     return JobSummary(
         name=context.name,
         time_s=now_s,
@@ -47,7 +49,8 @@ def build_summary(
         worker_memory_bytes=context.measurements.memory.reserved_bytes,
         committed_epoch=committed.epoch,
         last_commit_time_s=context.measurements.last_commit_time_s,
-        freshness_s=None if job_state == "cancelled" else context.freshness.report_freshness_s(now_s),
+        freshness_s=None if job_state == "cancelled" else freshness_s + hold_delay_s,
+        hold_delay_s=hold_delay_s,
         lost_nodes=retries.lost_nodes,
         rescale=rescale and msgspec.structs.replace(rescale, outcome="in_flight"),
         last_rescale=last_rescale,
