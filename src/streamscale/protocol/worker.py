@@ -135,8 +135,6 @@ class StartEpoch(Message):
     max_work_s: float = 0.0
     idle_rules: dict[str, IdleRule] = {}  # by source
     initial_epoch: int = 1  # the one that loads the initial state of each operator
-    merge_limits_ms: dict[str, int] = {}  # by source: it reads only records with a lower merge time
-    released_until_ms: dict[str, int] = {}  # by operator: records up to this watermark cause no TimerBacklog
     coordinator_time_ms: int = 0  # see Source.set_coordinator_time_ms
     # Directly after a checkpoint epoch. At the switch it precedes the handovers, so its workers are the old ones.
     shift: Shift = {}
@@ -392,19 +390,10 @@ class PeerUnreachable(Message):
     address: str
 
 
-class TimerBacklog(msgspec.Struct, frozen=True):
-    """The timers that are due before one record, if they do not fit an epoch."""
-
-    operator: str
-    record_ms: int  # the record's watermark
-    target_ms: int  # the operator's watermark at which the rest of them fits
-
-
 class EpochAbandoned(Message):
     """The worker has ended its part of the attempt, because an epoch exceeded its budget of memory or time by far."""
 
     reason: str
-    timer_backlog: TimerBacklog | None = None
 
 
 class Failed(Message):

@@ -9,7 +9,6 @@ from streamscale.checkpoint.references import SegmentRef
 from streamscale.checkpoint.shard_state import ShardState
 from streamscale.cluster.coordinator.epochs.freshness import FreshnessTracker
 from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
-from streamscale.cluster.coordinator.event_time.timer_waits import TimerWaits
 from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.measurements import JobMeasurements
 from streamscale.cluster.coordinator.nodes import NodeTable
@@ -51,7 +50,6 @@ class JobContext:
         self.unlogged_receipts: dict[str, SinkReceipt] = {}  # by sink; the next commit includes them
         self.workers = WorkerSet(record.name, nodes, instructions)
         self.pacer = EpochPacer()
-        self.timer_waits = TimerWaits()
         self.measurements = JobMeasurements({}, self.committed.checkpoint_time_s)
         self._restore_state_bytes()
         self._restore_freshness(now_s)

@@ -300,9 +300,6 @@ class JobMachine:
                 prefetch.handle_reply(slot, reply, now_s)
             case protocol.Stalled(reason=reason), WithAttempt(attempt=attempt):
                 attempt.handle_stall(slot, reason)
-            case protocol.EpochAbandoned(reason=reason, timer_backlog=backlog), WithAttempt() if backlog:
-                self.context.timer_waits.add_backlog(backlog)
-                self._apply_event(AttemptEnded(f"{reason}; firing them over several epochs", is_failure=False), now_s)
             case protocol.EpochAbandoned(reason=reason), WithAttempt():
                 self.context.pacer.shrink_epochs()
                 self._apply_event(AttemptEnded(f"{reason}; retrying with smaller epochs", is_failure=False), now_s)
@@ -325,7 +322,6 @@ class JobMachine:
 
     def _handle_failure(self, slot: Slot, failure: protocol.Failed, now_s: float) -> None:
         had_attempt, was_placing = isinstance(self.state, WithAttempt), isinstance(self.state, Placing)
-        self.context.timer_waits.record_failure()
         self.context.measurements.memory.add_measurement(slot.node_id, failure.worker_memory_bytes)
         self.context.measurements.memory.update_reservation(self._get_node_ids(), now_s)
         if self._handle_lost_workers({slot}, failure.reason, now_s) or was_placing:

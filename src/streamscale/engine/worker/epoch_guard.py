@@ -19,8 +19,6 @@ _MIN_REMAINING_FACTOR = 4
 class EpochOverrun(BaseException):
     """It is never raised inside an update of a state store, so the state can be rolled back."""
 
-    timer_backlog = None
-
 
 class _Sample(NamedTuple):
     time_s: float

@@ -88,7 +88,7 @@ class WorkerRuntime:
             return min(self._metrics_due_s + _METRICS_SLACK_S, task_due_s)
         except EpochOverrun as overrun:
             self._environment.marker.set_operator("")
-            self._environment.emit(EpochAbandoned(self._attempt_number, str(overrun), overrun.timer_backlog))
+            self._environment.emit(EpochAbandoned(self._attempt_number, str(overrun)))
             self._close_attempt()
             return 0.0
         except LenderError as error:
