@@ -57,6 +57,10 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One bundle per node and checkpoint tick](node-bundles.md)
 - [Node speeds and levelling](node-speed.md)
 - [A restore that does not block](non-blocking-restore.md)
+- [A restore that does not grow with the job](restore-spread.md)
+- [Restoring on suspicion](early-restore.md)
+- [Planned exits repeat no work](planned-exits.md)
+- [Stalled disks, flapping nodes and a store in a brownout](gray-failures.md)
 - [The object store](object-store.md)
 - [Packing subtasks onto nodes](packing.md)
 - [One objective for all moves](placement-objective.md)

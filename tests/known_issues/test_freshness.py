@@ -102,7 +102,7 @@ def test_job_recovers_soon_from_a_worker_that_receives_no_data():
     assert cluster.summary.attempt > attempt
 
 
-@pytest.mark.xfail(reason="Balancing the coordinators rolls jobs back", strict=True, raises=AssertionError)
+@pytest.mark.xfail(reason="Balancing the coordinators restarts jobs", strict=True, raises=AssertionError)
 def test_healthy_job_keeps_its_deployment_when_its_shard_moves():
     cluster = next(run_checked_job(parse_placement("a0", "b0 c0")))
     restored_epoch = cluster.agents["b"].workers[0].deploy.epoch
