@@ -12,6 +12,7 @@ from benchmarks.summary_log import read_summaries
 from streamscale.control.node_speeds import NodeSpeeds
 from streamscale.control.work_comparison import WorkComparison
 from streamscale.graph.assignment import get_node_ids
+from streamscale.scheduler.demand import WeightedPlacement
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 ERROR_WINDOW_S = 30
@@ -29,14 +30,11 @@ def replay_summaries(summaries):
         comparison, start_s, previous_s = comparison or WorkComparison(graph), start_s or now_s, now_s
         transfer_end_s = now_s + 4 if summary.rescale else transfer_end_s
         node_ids, before = get_node_ids(summary.placement), dict(estimator.speeds)
-        comparison.add_sample(metrics, lambda _: 1.0, node_ids if now_s < transfer_end_s else ())
-        observations = comparison.observe_speeds(before)
-        for node_id, each in list(observations.items()):
-            if now_s >= transfer_end_s:
-                error = math.log(statistics.median(each.select_values()) / before.get(node_id, 1.0))
-                errors[node_id, now_s // ERROR_WINDOW_S].append(error)
-            elif max(each.select_values()) >= SLOW_NODE_SPEED:
-                del observations[node_id]
+        current = WeightedPlacement(summary.placement, summary.shares)
+        observations = comparison.add_sample(metrics, current, lambda _: 1, node_ids if now_s < transfer_end_s else ())
+        for node_id, each in observations.items() if now_s >= transfer_end_s else ():
+            speed = statistics.median(each.computing or each.waiting or [each.core_share])
+            errors[node_id, now_s // ERROR_WINDOW_S].append(math.log(speed / before.get(node_id, 1.0)))
         estimator.add_observations(summary.name, observations, now_s)
         estimator.update_nodes(node_ids, node_ids, now_s)
         for node_id in node_ids:

@@ -47,6 +47,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Balancing key groups](key-group-balancing.md)
 - [Kubernetes](kubernetes.md)
 - [Rescaling 210 GB on small machines](large-state.md)
+- [Node speeds: measured directly, and only the lasting ones](lasting-speeds.md)
 - [What makes a rescale and a recovery short](live-rescale.md)
 - [The live saving](live-saving.md)
 - [Spare slots stayed unused after a lost node](lost-workers.md)
@@ -87,6 +88,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Values that read back as written, and state schemas](state-values.md)
 - [Compaction and prefetch on a store with limited bandwidth](store-bandwidth.md)
 - [A store that fails, throttles, or is unreachable from one node](store-faults.md)
+- [A wide job's epochs shrank for its slowest node](straggler-pacing.md)
 - [A job stayed on a slow node that only one of its workers showed](stragglers.md)
 - [The synthetic job and its checker](synthetic-job.md)
 - [A log keyed by term](term-keyed-log.md)

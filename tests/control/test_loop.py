@@ -300,7 +300,7 @@ def test_slow_node_withdraws_a_long_scale_down_and_sheds_its_load_first():
     def plan_with_slow_node(now_s):
         factors = {slot: 2 if slot.node_id == "n0" else 1 for slot in slots}
         work = [
-            GroupWork(slot, "events", now_s, 100 * now_s, 0.4 * now_s * factor, 0.4 * now_s, 0)
+            GroupWork(slot, "events", now_s, 100 * now_s, 0.48 * now_s * factor, 0.48 * now_s, 0)
             for slot, factor in factors.items()
         ]
         cluster.loop.evaluate_job("job", JobMetrics(now_s, 1, view.generation, {}, work=work), now_s)

@@ -1,85 +1,12 @@
 """The speed estimator on noisy counters of scripted workers."""
 
-import random
 from collections import defaultdict
 
-import numpy as np
 import pytest
 
-from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
-from streamscale.autoscaler.work import GroupWork
 from streamscale.control.node_speeds import NodeSpeeds
-from streamscale.control.work_comparison import WorkComparison
-from streamscale.graph.assignment import Slot, get_node_ids
-from streamscale.graph.spec import JobGraph, OperatorSpec
-from streamscale.scheduler.demand import WeightedPlacement
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
-
-WIDE = {"wide": "a0 a1 b0 b1 c0 c1"}
-DEEP = {f"group-{slot}": slot for slot in WIDE["wide"].split()}
-ONE_WORKER_PER_NODE = {"wide": "a0 b0 c0"}
-TWO_NODES = {"wide": "a0 a1 b0 b1"}
-
-
-class ScriptedJob:
-    """Each subtask handles 600 records/s at 1 ms each. The dictionaries are by slot, such as "a0"."""
-
-    def __init__(self, groups, estimator=None, name="job"):
-        self.groups, self.estimator, self.name = groups, estimator or NodeSpeeds(), name
-        self.placement = {
-            key: tuple(Slot(slot[0], int(slot[1])) for slot in text.split()) for key, text in groups.items()
-        }
-        self._busy_s, self.normal_busy_s = defaultdict(float), defaultdict(float)
-        self.comparison = WorkComparison(JobGraph(tuple(OperatorSpec(key, "source") for key in groups), 64))
-        self.speeds, self.rate_factors, self.cost_factors = (defaultdict(lambda: 1.0) for _ in range(3))
-        self.core_wait_ratios, self.hot_slots = defaultdict(float), set()
-        self.cpu_fraction, self.workers_per_slot, self.now_s = 1.0, 1.0, 0
-        self._counters, self._random = defaultdict(lambda: np.zeros(4)), random.Random(1)
-
-    def set_node_speed(self, node_id, speed):
-        self.speeds[f"{node_id}0"] = self.speeds[f"{node_id}1"] = speed
-
-    def run_for(self, duration_s):
-        """Return the estimated speeds."""
-        node_ids = get_node_ids(self.placement)
-        for _ in range(duration_s):
-            self.now_s += 1
-            work = [self._advance_worker(key, slot) for key, slots in self.placement.items() for slot in slots]
-            operators = {
-                key: OperatorMetrics(busy_s=sum(each.busy_s for each in work if each.group == key))
-                for key in self.groups
-            }
-            metrics = JobMetrics(self.now_s, 1, 1, operators, work=work)
-            self.comparison.add_sample(metrics, lambda _: self.workers_per_slot)
-            self.estimator.add_observations(
-                self.name, self.comparison.observe_speeds(self.estimator.speeds), self.now_s
-            )
-            speeds = self.estimator.get_provisional_speeds(node_ids)
-            factors = self.comparison.normalize_metrics(metrics, WeightedPlacement(self.placement), speeds).load_factors
-            for key, operator in operators.items():
-                self.normal_busy_s[key] += (operator.busy_s - self._busy_s[key]) * factors.get(key, 1.0)
-                self._busy_s[key] = operator.busy_s
-            self.estimator.update_nodes("abc", "abc", self.now_s)
-        return self.estimator.speeds
-
-    def _advance_worker(self, group, slot):
-        key = f"{slot.node_id}{slot.index}"
-        record_count = round(600 * self.rate_factors[key])
-        work_s = (0.03 + record_count * 1e-3 * self.cost_factors[key]) * self._random.lognormvariate(0, 0.05)
-        busy_s = work_s / self.speeds[key]
-        self._counters[group, key] += (
-            record_count,
-            busy_s,
-            work_s * self.cpu_fraction,
-            busy_s * self.core_wait_ratios[key],
-        )
-        return GroupWork(slot, group, self.now_s, *self._counters[group, key].tolist(), key in self.hot_slots)
-
-
-def start_job(groups):
-    job = ScriptedJob(groups)
-    assert job.run_for(30) == {}
-    return job
+from tests.support.speed_job import DEEP, ONE_WORKER_PER_NODE, TWO_NODES, WIDE, ScriptedJob, start_job
 
 
 @pytest.mark.parametrize("groups", [WIDE, DEEP, ONE_WORKER_PER_NODE, TWO_NODES])
@@ -96,13 +23,13 @@ def test_nodes_that_differ_from_the_start_are_compared_with_the_median():
     job = ScriptedJob(WIDE)
     job.set_node_speed("a", 0.75)
     job.set_node_speed("c", 1.4)
-    assert job.run_for(60) == pytest.approx({"a": 0.75, "c": 1.4}, rel=0.08)
+    assert job.run_for(70) == pytest.approx({"a": 0.75, "c": 1.4}, rel=0.08)
 
 
 def test_processors_of_nodes_with_one_worker_are_compared_but_none_is_declared_slow():
     job = ScriptedJob(ONE_WORKER_PER_NODE)
     job.cost_factors.update(a0=1.7, c0=0.7)
-    assert job.run_for(60) == pytest.approx({"a": SLOW_NODE_SPEED, "c": 1.4}, rel=0.15)
+    assert job.run_for(70) == pytest.approx({"a": SLOW_NODE_SPEED, "c": 1.4}, rel=0.15)
     assert all(job.run_for(1)["a"] >= SLOW_NODE_SPEED for _ in range(100))
 
 
@@ -167,24 +94,21 @@ def test_higher_cost_of_a_group_or_the_whole_job_is_not_a_slow_node(groups):
 @pytest.mark.parametrize("groups", [WIDE, DEEP])
 def test_throttled_node_is_found_although_one_worker_runs_between_its_stops(groups):
     job = start_job(groups)
-    job.speeds["a0"] = 0.5
+    job.speeds["a0"] = job.host_speeds["a"] = 0.5
     assert job.run_for(4) == {"a": pytest.approx(0.5, abs=0.06)}
     job.rate_factors["a0"] = 0.5
     assert job.run_for(100) == {"a": pytest.approx(0.5, abs=0.08)}
-    job.speeds["a0"] = 1.0
+    job.speeds["a0"] = job.host_speeds["a"] = 1.0
     assert job.run_for(100) == {}
     assert job.estimator.get_planning_speeds() == {"a": pytest.approx(0.5, abs=0.06)}
     job.run_for(30)
     assert job.estimator.get_planning_speeds() == {}
 
 
-def test_wait_that_follows_a_group_to_another_node_is_a_cost():
+def test_wait_of_a_group_without_peers_is_a_cost():
     job = start_job(DEEP)
     job.speeds["a0"] = 0.5
-    assert job.run_for(5).keys() == {"a"}
-    job.placement |= {"group-a0": (Slot("b", 0),), "group-b0": (Slot("a", 0),)}
-    job.speeds.update(a0=1.0, b0=0.5)
-    assert job.run_for(10) == {}
+    assert all(job.run_for(1) == {} for _ in range(100))
 
 
 def test_stall_of_two_samples_changes_no_speed():
@@ -225,15 +149,15 @@ def test_waiting_workers_do_not_hide_slow_cores():
     assert computing.estimator.speeds == {"a": pytest.approx(0.5, abs=0.06)}
 
 
-def test_restored_speed_holds_for_groups_without_peers_until_the_node_recovers():
+def test_restored_speed_holds_until_the_node_recovers():
     job, successor = start_job(DEEP), ScriptedJob(DEEP)
     for each in (job, successor):
-        each.cost_factors.update(a0=2, a1=2)
+        each.set_node_speed("a", 0.5)
     speeds = job.run_for(10)
     successor.estimator.restore_speeds(job.estimator.export_speeds(), 0)
-    assert successor.run_for(60) == speeds == {"a": pytest.approx(0.5, abs=0.06)}
-    successor.cost_factors.clear()
-    assert successor.run_for(10).get("a", 1.0) == pytest.approx(1.0, abs=0.15)
+    assert successor.run_for(1) == successor.run_for(60) == speeds == {"a": pytest.approx(0.5, abs=0.06)}
+    successor.set_node_speed("a", 1.0)
+    assert successor.run_for(70) == {}
 
 
 @pytest.mark.parametrize(("workers_per_slot", "expected_speeds"), [(1, {"a": 0.5}), (2, {})])
@@ -286,3 +210,85 @@ def test_former_node_of_a_waiting_key_is_no_starved_peer():
     for slot in ("a0", "b0", "c0"):
         job.speeds = defaultdict(lambda: 1.0, {slot: 0.1})
         assert job.run_for(8) == {}
+
+
+@pytest.mark.parametrize("groups", [WIDE, TWO_NODES])
+def test_slow_processor_is_found_without_steal_time(groups):
+    job = start_job(groups)
+    job.cost_factors.update(a0=2, a1=2)
+    assert job.run_for(4) == {"a": pytest.approx(0.5, abs=0.06)}
+
+
+@pytest.mark.parametrize("groups", [WIDE, DEEP, ONE_WORKER_PER_NODE])
+@pytest.mark.parametrize("speed", [0.2, 0.05])
+def test_very_slow_node_is_found_although_the_function_waits(groups, speed):
+    job = start_job(groups)
+    job.cpu_fraction = 0.05
+    job.set_node_speed("a", speed)
+    assert job.run_for(4) == {"a": pytest.approx(speed, rel=0.15)}
+
+
+def test_healthy_node_with_100_small_jobs_keeps_its_speed():
+    estimator = NodeSpeeds()
+    jobs = [ScriptedJob({"only": f"{node_id}0"}, estimator, f"job{i}") for i, node_id in enumerate(100 * "a" + "bc")]
+    for job in jobs[:100]:
+        # All of them wake in the same moment, and wait for each other.
+        job.workers_per_slot, job.core_wait_ratios["a0"] = 25, 50
+        job.rate_factors["a0"] = 0.02
+    for _ in range(70):
+        for job in jobs:
+            assert job.run_for(1) == {}
+
+
+def test_steal_time_of_all_nodes_is_a_cost():
+    job = start_job(DEEP)
+    for node_id in "abc":
+        job.set_node_speed(node_id, 0.6)
+    assert all(job.run_for(1) == {} for _ in range(100))
+
+
+def shift_load(job, node_id, speed):
+    """Give a node of WIDE a new speed, and let the records follow the speeds two samples later."""
+    job.set_node_speed(node_id, speed)
+    estimates = [dict(job.run_for(1)) for _ in range(2)]
+    slots = WIDE["wide"].split()
+    job.rate_factors.update({slot: 6 * job.speeds[slot] / sum(job.speeds[each] for each in slots) for slot in slots})
+    return estimates
+
+
+@pytest.mark.parametrize("duration_s", [5, 20, 55])
+def test_slow_periods_that_shifts_bridge_change_no_speed_but_count_as_load(duration_s):
+    job, estimates = start_job(WIDE), []
+    for node_id in 240 // duration_s * "abc":
+        estimates += shift_load(job, node_id, 0.5)
+        estimates += [dict(job.run_for(1)) for _ in range(duration_s - 2)]
+        job.set_node_speed(node_id, 1.0)
+    assert not any(estimates)
+    shift_load(job, "a", 1.0)
+    previous_s = job.normal_busy_s["wide"]
+    job.run_for(5)
+    # The mean speed was 5/6.
+    assert job.normal_busy_s["wide"] - previous_s == pytest.approx(5 * 6 * 0.63 * 6 / 5, rel=0.07)
+
+
+def test_node_that_stays_slow_gets_one_new_speed_although_shifts_relieve_it():
+    job = start_job(WIDE)
+    shift_load(job, "a", 0.5)
+    speeds = [job.run_for(1).get("a", 1.0) for _ in range(300)]
+    assert set(speeds[:55]) == {1.0}
+    assert list(set(speeds[62:])) == [pytest.approx(0.5, abs=0.06)]
+
+
+def test_node_that_is_too_slow_for_shifts_is_found_within_four_samples():
+    job = start_job(WIDE)
+    job.rate_factors.update(a0=0.3, a1=0.3)
+    job.set_node_speed("a", 0.1)
+    assert job.run_for(4) == {"a": pytest.approx(0.1, abs=0.03)}
+
+
+@pytest.mark.parametrize(("core_wait_ratio", "expected_load"), [(0, 0.63), (0.17, 0.63 + 0.14), (1, 0.63 + 0.14)])
+def test_other_threads_count_as_load_if_they_compete_for_the_cores(core_wait_ratio, expected_load):
+    job = ScriptedJob(WIDE)
+    job.other_cpu_fraction, job.core_wait_ratios = 0.14, defaultdict(lambda: core_wait_ratio)
+    assert job.run_for(100) == {}
+    assert job.normal_busy_s["wide"] == pytest.approx(100 * 6 * expected_load, rel=0.01)

@@ -18,3 +18,4 @@ class GroupWork(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_hot_key: bool = False  # OperatorMetrics.hot_key is set for one of the group's operators
     # Set by the agent: the share of the last second in which the node's host let it run.
     host_speed: float = 1.0
+    other_cpu_s: float = 0.0  # the group's part of the CPU time of all of the worker's threads beyond their busy_s

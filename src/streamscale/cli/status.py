@@ -13,7 +13,7 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run_status(arguments: argparse.Namespace) -> None:
-    from streamscale.cli.tables import format_bytes, print_jobs, print_json, print_text
+    from streamscale.cli.tables import format_bytes, print_jobs, print_json, print_lag_cause, print_text
 
     client = create_client(arguments)
     if arguments.job is not None:
@@ -24,8 +24,7 @@ def run_status(arguments: argparse.Namespace) -> None:
             print_jobs([detail.status])
             if sizes := [f"{name} {format_bytes(size)}" for name, size in detail.status.state_bytes.items()]:
                 print_text(f"\nState size: {', '.join(sizes)}.")
-            if detail.lag_cause:
-                print_text(f"\nOver its freshness target of {detail.status.freshness_target_s:g} s. {detail.lag_cause}")
+            print_lag_cause(detail)
         return
     cluster, jobs = client.get_cluster_status(), client.list_jobs()
     if arguments.json:

@@ -102,6 +102,12 @@ def print_explanation(detail: JobDetail) -> None:
     print_holds(detail.holds)
     for message in detail.messages:
         print_text(message)
+    print_lag_cause(detail)
+
+
+def print_lag_cause(detail: JobDetail) -> None:
+    if detail.lag_cause:
+        print_text(f"\nOver its freshness target of {detail.status.freshness_target_s:g} s. {detail.lag_cause}")
 
 
 def print_holds(holds: Sequence[Hold]) -> None:

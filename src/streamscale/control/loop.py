@@ -169,12 +169,7 @@ class ControlLoop:
         self._transfers.record_rescale(job, now_s)
         node_ids = {work.slot.node_id for work in metrics.work}
         transferring_ids = {node_id for node_id in node_ids if self._transfers.is_transferring(node_id, now_s)}
-        job.work.add_sample(metrics, self._get_workers_per_slot, transferring_ids)
-        observations = job.work.observe_speeds(self.node_speeds.speeds) if metrics.work else {}
-        for node_id in transferring_ids & observations.keys():
-            # Without its waits for a core, an observation is only an upper bound of the speed.
-            if max(observations[node_id].select_values()) >= SLOW_NODE_SPEED:
-                del observations[node_id]
+        observations = job.work.add_sample(metrics, job.current, self._get_workers_per_slot, transferring_ids)
         self.node_speeds.add_observations(job.view.name, observations, now_s)
         if len(node_ids) > 1 and (straggler_ids := job.work.find_straggler_nodes()) is not None:
             unexplained_ids = {
@@ -183,8 +178,8 @@ class ControlLoop:
             job.suspect_nodes.add_sample(unexplained_ids, (metrics.attempt, metrics.generation), now_s)
             if job.suspect_nodes.node_ids and metrics.freshness_s > job.view.settings.freshness_target_s:
                 self._jobs_on_suspect_nodes.add(job.view.name)
-        speeds = self.node_speeds.get_provisional_speeds(node_ids)
-        return job.work.normalize_metrics(metrics, job.current, speeds)
+        speeds = self.node_speeds.get_current_speeds(node_ids)
+        return job.work.normalize_metrics(metrics, job.current, speeds, self.node_speeds.speeds)
 
     def _get_workers_per_slot(self, node_id: str) -> float:
         node = self._ledger.nodes.get(node_id)

@@ -1,4 +1,4 @@
-"""Estimates each node's speed from the observations of all its jobs. See journal/node-speed.md."""
+"""Estimates each node's speed from the observations of all its jobs. See journal/lasting-speeds.md."""
 
 import math
 import statistics
@@ -8,12 +8,12 @@ import msgspec
 
 from streamscale.autoscaler.samples import MIN_INTERVAL_S
 from streamscale.control.speed_estimate import MEMORY_S, SpeedEstimate
-from streamscale.control.work_comparison import NodeObservations, get_median_near_one
+from streamscale.control.work_comparison import NodeObservation
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
 
 class SavedSpeeds(msgspec.Struct, frozen=True):
-    """What a new controller inherits. A group of one subtask has no peers from which it could learn them again."""
+    """What a new controller inherits, since a lasting speed takes a minute to learn."""
 
     speeds: dict[str, float]
     lowest_speeds: dict[str, tuple[float, float]]
@@ -23,55 +23,52 @@ class NodeSpeeds:
     """Speeds are relative to the median node in use, which has speed 1. The dictionaries are by node ID."""
 
     def __init__(self) -> None:
-        self.speeds: dict[str, float] = {}  # unless 1
+        self.speeds: dict[str, float] = {}  # the lasting ones, unless 1
         self._estimates: dict[str, SpeedEstimate] = {}
-        self._observations: dict[str, dict[str, tuple[float, NodeObservations]]] = {}  # then by job, with the time
+        self._observations: dict[str, dict[str, tuple[float, NodeObservation]]] = {}  # then by job, with the time
         self._lowest_speeds: dict[str, tuple[float, float]] = {}  # (speed, when it was last slow)
+        self._core_shares: dict[str, float] = {}  # see NodeObservation
+        self._median_core_share = 1.0
 
     def export_speeds(self) -> SavedSpeeds:
         return SavedSpeeds(dict(self.speeds), dict(self._lowest_speeds))
 
     def restore_speeds(self, saved: SavedSpeeds, now_s: float) -> None:
         self.speeds, self._lowest_speeds = dict(saved.speeds), dict(saved.lowest_speeds)
-        self._estimates = {key: SpeedEstimate(now_s, speed) for key, speed in saved.speeds.items()}
+        self._estimates = {key: SpeedEstimate(speed, now_s) for key, speed in saved.speeds.items()}
 
-    def add_observations(self, job: str, observations: Mapping[str, NodeObservations], now_s: float) -> None:
-        for node_id, values in observations.items():
+    def add_observations(self, job: str, observations: Mapping[str, NodeObservation], now_s: float) -> None:
+        for node_id, observation in observations.items():
             if (estimate := self._estimates.get(node_id)) is None:
                 estimate = self._estimates[node_id] = SpeedEstimate()
             by_job = self._observations.setdefault(node_id, {})
             previous_s, _ = by_job.get(job, (-math.inf, None))
-            by_job[job] = (now_s, values)
-            if abs(now_s - estimate.sampled_at_s) >= MIN_INTERVAL_S:
+            by_job[job] = (now_s, observation)
+            # The job that took the previous sample takes the next, unless it has fallen silent.
+            if abs(now_s - estimate.sampled_at_s) >= MIN_INTERVAL_S * (1 if previous_s == estimate.sampled_at_s else 2):
                 # A sample pools the jobs that have reported since this job's previous observation.
-                by_job = self._observations[node_id] = {
-                    key: each for key, each in by_job.items() if each[0] >= previous_s
-                }
-                estimate.add_sample(_pool_observations([each for _, each in by_job.values()], estimate), now_s)
-                self._publish_speed(node_id)
+                by_job = {key: each for key, each in by_job.items() if each[0] >= previous_s}
+                self._observations[node_id] = by_job
+                self._add_sample(node_id, [each for _, each in by_job.values()], now_s)
 
     def get_planning_speeds(self) -> dict[str, float]:
         """A slow node often seems normal once it has shed its load, so it keeps its lowest speed for MEMORY_S."""
         return self.speeds | {node_id: speed for node_id, (speed, _) in self._lowest_speeds.items()}
 
-    def get_provisional_speeds(self, node_ids: Iterable[str]) -> dict[str, float]:
-        """Return the speeds other than 1, with unconfirmed changes: those must not be learned as costs meanwhile."""
-        estimates = self._estimates
-        return {key: speed for key in node_ids if key in estimates and (speed := estimates[key].provisional_speed) != 1}
+    def get_current_speeds(self, node_ids: Iterable[str]) -> dict[str, float]:
+        """Return the speeds other than 1, with their fluctuations: those must not be learned as costs."""
+        estimates = ((key, self._estimates.get(key)) for key in node_ids)
+        return {key: speed for key, each in estimates if each and (speed := each.current_speed) != 1}
 
     def update_nodes(self, node_ids: Collection[str], used_node_ids: Iterable[str], now_s: float) -> None:
-        """Forget absent and unobserved nodes, and rescale the speeds to the median of used_node_ids."""
+        """Forget absent and unobserved nodes. What most of used_node_ids lose to their hosts is a cost of the jobs."""
         for node_id, estimate in list(self._estimates.items()):
             if node_id not in node_ids or now_s - estimate.sampled_at_s >= MEMORY_S:
-                for by_node in (self._estimates, self._observations, self.speeds):
+                for by_node in (self._estimates, self._observations, self.speeds, self._core_shares):
                     by_node.pop(node_id, None)
-        if self.speeds and (median := get_median_near_one([self.speeds.get(key, 1.0) for key in used_node_ids])) != 1:
-            for node_id, estimate in self._estimates.items():
-                # Only its own observations may make a node slow.
-                estimate.scale_speed(max(1 / median, min(1.0, SLOW_NODE_SPEED / estimate.speed)))
-                self._publish_speed(node_id)
-            if median < SLOW_NODE_SPEED:  # what was slow has become normal
-                self._lowest_speeds.clear()
+        self._median_core_share = statistics.median_high(
+            [self._core_shares.get(key, 1.0) for key in used_node_ids] or [1]
+        )
         for node_id, speed in self.speeds.items():
             if speed < SLOW_NODE_SPEED:
                 self._lowest_speeds[node_id] = min(speed, self._lowest_speeds.get(node_id, (1.0, 0.0))[0]), now_s
@@ -81,19 +78,23 @@ class NodeSpeeds:
             if node_id in node_ids and now_s - time_s < MEMORY_S
         }
 
-    def _publish_speed(self, node_id: str) -> None:
-        if (speed := self._estimates[node_id].speed) != 1:
-            self.speeds[node_id] = speed
+    def _add_sample(self, node_id: str, observations: list[NodeObservation], now_s: float) -> None:
+        core_share = self._core_shares[node_id] = min([each.core_share for each in observations])
+        sample = min(_pool_observations(observations, core_share / self._median_core_share), 1 / SLOW_NODE_SPEED)
+        estimate = self._estimates[node_id]
+        estimate.add_sample(sample, any(each.holds_job_back for each in observations), now_s)
+        if estimate.speed != 1:
+            self.speeds[node_id] = estimate.speed
         else:
             self.speeds.pop(node_id, None)
 
 
-def _pool_observations(observations: list[NodeObservations], estimate: SpeedEstimate) -> float:
-    """Return their median. A disagreement keeps the speed, and a single observation can only move it towards 1."""
-    values = [value for each in observations for value in each.computing]
-    values = values or [value for each in observations for value in each.waiting]
-    if len(values) == 1:
-        values += [estimate.speed, 1.0]
-    elif math.log(statistics.median_high(values) / statistics.median_low(values)) > estimate.variation:
-        values.append(estimate.speed)
-    return min(statistics.median(values), 1 / SLOW_NODE_SPEED)
+def _pool_observations(observations: list[NodeObservation], direct_speed: float) -> float:
+    """Return the median of direct_speed and the comparisons. A single comparison may only show costly keys."""
+    computing = [value for each in observations for value in each.computing]
+    values = computing or [value for each in observations for value in each.waiting]
+    if len(values) != 1:
+        return statistics.median([*values, direct_speed])
+    # Healthy processors differ by less than this. A smaller share relieves costly keys too, but a replacement does not.
+    is_processor = computing and values[0] >= SLOW_NODE_SPEED**2 * direct_speed
+    return max(values[0], SLOW_NODE_SPEED * direct_speed if is_processor else direct_speed)

@@ -1,5 +1,6 @@
 import itertools
 import math
+import time
 from unittest import mock
 
 import numpy as np
@@ -73,3 +74,17 @@ def test_few_keyed_records_do_not_make_a_rebalanced_group_look_skewed(start_work
     harness.run_until(list_metrics)
     metrics = list_metrics()[0]
     assert metrics.max_key_group_busy_fraction <= metrics.max_busy_fraction / 10
+
+
+def test_cpu_time_of_other_threads_is_reported(start_workers, monkeypatch):
+    monkeypatch.setattr(runtime, "_METRICS_INTERVAL_S", 0.05)
+    harness = start_workers(build_job, parallelism=1)
+    harness.checkpoint()
+    monkeypatch.setattr(time, "process_time", lambda get_time_s=time.process_time: get_time_s() + 1000)
+
+    def get_other_cpu_s():
+        reports = harness.get_events(MetricsReport)
+        return sum(work.other_cpu_s for report in reports[-1:] for work in report.work)
+
+    harness.run_until(lambda: get_other_cpu_s() > 900)
+    assert get_other_cpu_s() < 1100

@@ -59,4 +59,4 @@ def simulate_slow_node(directory, slots_per_node):
 def test_hot_key_leaves_its_node_when_that_becomes_slow(tmp_path):
     run = simulate_slow_node(tmp_path, slots_per_node=1)
     assert run.freshness_s[-1] <= 5
-    assert sum("slower than its peers" in rescale.reason for rescale in run.rescales) == 1
+    assert sum("of normal speed" in rescale.reason for rescale in run.rescales) == 1

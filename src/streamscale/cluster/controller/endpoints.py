@@ -23,11 +23,12 @@ from streamscale.cluster.controller.job_changes import (
     resolve_manual_parallelism,
 )
 from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
-from streamscale.cluster.controller.status_reason import compute_busy_fractions, describe_lag_cause
+from streamscale.cluster.controller.status_reason import compute_busy_fractions, describe_bottleneck, describe_lag_cause
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.records import JobRecord
 from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
 from streamscale.errors import InvalidInputError, NotFoundError
+from streamscale.graph.assignment import get_node_ids
 from streamscale.graph.spec import validate_name
 from streamscale.storage.base import StoreError
 
@@ -171,8 +172,12 @@ async def get_job(leader: Leader, name: str) -> api.JobDetail:
         spare_reason=leader.driver.loop.spare_status.reason,
         holds=leader.driver.list_holds(name),
     )
-    lag_cause = describe_lag_cause(detail, leader.nodes.provisioning_error, job.record.checkpoint_interval_s)
-    return replace(detail, lag_cause=lag_cause)
+    loop, bottleneck = leader.driver.loop, ""
+    if name in loop.jobs and job.placement:
+        speeds = loop.node_speeds.get_current_speeds(get_node_ids(job.placement))
+        bottleneck = describe_bottleneck(loop.jobs[name].work.bottlenecks, job.placement, speeds)
+    error, interval_s = leader.nodes.provisioning_error, job.record.checkpoint_interval_s
+    return replace(detail, lag_cause=describe_lag_cause(detail, error, interval_s, bottleneck))
 
 
 @register_endpoint("GET", "/jobs/{name}/logs", is_private=True)

@@ -1,16 +1,18 @@
 """The text that explains an engine job's state in its status."""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from streamscale.autoscaler.decision import Parallelism
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.cluster.api import JobDetail
 from streamscale.cluster.records import JobSummary
+from streamscale.control.work_comparison import SATURATED_LOAD, Bottleneck
 from streamscale.graph.assignment import Placement
 from streamscale.graph.spec import JobGraph
 
 _MAX_LATE_SHARE = 0.1  # also in deploy/prometheus/alerts.yml
+_MAX_NOTABLE_SPEED = 0.85
 # The constraints that keep an operator from getting faster.
 _LIMITS = (
     "max_parallelism",
@@ -58,8 +60,26 @@ def compute_busy_fractions(
     }
 
 
-def describe_lag_cause(job: JobDetail, provisioning_error: str, checkpoint_interval_s: float = 0.0) -> str:
-    """Return why a running job is over its freshness target, or "" if it is not."""
+def describe_bottleneck(bottlenecks: Iterable[Bottleneck], placement: Placement, speeds: Mapping[str, float]) -> str:
+    """Name the subtask or node that the job waits for. A group whose subtasks are all saturated has none."""
+    for each in bottlenecks:
+        slots, node_id = placement.get(each.group, ()), each.slot.node_id
+        if each.slot not in slots or (each.peer_load or 0.0) >= SATURATED_LOAD:
+            continue
+        text = f"It waits for subtask {slots.index(each.slot)} of {each.group!r} on node {node_id}, which is saturated"
+        text += "." if each.peer_load is None else f" while the others are {each.peer_load:.0%} busy."
+        if (speed := speeds.get(node_id, 1.0)) < _MAX_NOTABLE_SPEED:
+            return f"{text} That node runs at {speed:.0%} of normal speed."
+        if each.relative_speed < _MAX_NOTABLE_SPEED:
+            return f"{text} It takes {1 / each.relative_speed:.1f} times as long per record."
+        return text
+    return ""
+
+
+def describe_lag_cause(
+    job: JobDetail, provisioning_error: str, checkpoint_interval_s: float = 0.0, bottleneck: str = ""
+) -> str:
+    """Return why a running job is over its freshness target, or "" if it is not. See describe_bottleneck."""
     if not job.status.is_over_target or job.status.state not in ("running", "rescaling"):
         return ""
     if not (rows := [row for row in job.operators if row.utilization is not None]):
@@ -72,7 +92,7 @@ def describe_lag_cause(job: JobDetail, provisioning_error: str, checkpoint_inter
     cause += f" at parallelism {row.current_parallelism}"
     if row.constraint in _LIMITS:
         cause += f", and bound by {row.constraint.replace('_', ' ')}" + (f" ({row.detail})" if row.detail else "")
-    cause += "."
+    cause = f"{bottleneck} {cause}.".lstrip()
     if checkpoint_interval_s >= job.status.freshness_target_s:
         cause = f"Its commits are up to {checkpoint_interval_s:g} s apart; lower --checkpoint-interval-s. {cause}"
     if job.status.backlog:

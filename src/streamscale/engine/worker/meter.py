@@ -36,6 +36,7 @@ class Meter:
         self._key_group_count = key_group_count
         self._started_at_s = time.monotonic()
         self._busy_history = deque([(self._started_at_s, dict.fromkeys(self.counters, 0.0))], _BUSY_WINDOW_REPORT_COUNT)
+        self._uncounted_cpu_s, self._other_cpu_s = time.process_time(), 0.0  # as of the last build_work call
         self._arrivals = dict.fromkeys(self.counters, 0.0)
         # By group: decaying record counts per key group.
         self._recent_counts = {each.group: np.zeros(key_group_count) for each in plan.operators.values()}
@@ -108,6 +109,10 @@ class Meter:
         groups: dict[str, list[OperatorMetrics]] = {}
         for index, counters in self.counters.items():
             groups.setdefault(self._plans[index].group, []).append(counters)
+        # Mostly that of the I/O thread, which a relay keeps busy.
+        previous_s = self._uncounted_cpu_s
+        self._uncounted_cpu_s = time.process_time() - sum([each.busy_s for each in self.counters.values()])
+        self._other_cpu_s += max(0.0, self._uncounted_cpu_s - previous_s)
         return [
             GroupWork(
                 slot,
@@ -118,6 +123,7 @@ class Meter:
                 sum([each.cpu_s for each in members]),
                 sum([each.core_wait_s for each in members]),
                 any(each.hot_key for each in members),
+                other_cpu_s=self._other_cpu_s / len(groups),
             )
             for group, members in groups.items()
         ]
