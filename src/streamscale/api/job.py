@@ -17,6 +17,7 @@ from streamscale.engine.operators.asynchronous import (
     is_async_function,
 )
 from streamscale.engine.operators.base import Operator, StatefulOperator
+from streamscale.engine.operators.batch_expiry import ExpiringBatchOperator
 from streamscale.engine.operators.batch_state import BatchState, build_schema
 from streamscale.engine.operators.combining import CombineOperator, MergingWindowOperator
 from streamscale.engine.operators.key_states import RecordFunction, State, StateType, TimerFunction
@@ -219,6 +220,7 @@ class Stream:
         function: Callable[[Batch, BatchState], Batch | None],
         *,
         state: Mapping[str, DTypeLike],
+        ttl_s: float | None = None,
         initial_keys: Callable[[], Iterable[Array]] = tuple,
         initialize: Callable[[BatchState], None] = lambda state: None,
         **options: Unpack[OperatorOptions],
@@ -226,9 +228,13 @@ class Stream:
         """Call function(batch, state) for each epoch's records, in source order.
 
         Before a new job's first record, initialize receives the state of each array from initial_keys().
+        With ttl_s, the watermark removes a key's state that long after its latest record.
         """
         _refuse_async_functions(name, function, initial_keys, initialize)
-        implementation = BatchKeyedOperator(function, build_schema(state), initial_keys, initialize)
+        arguments = function, build_schema(state), initial_keys, initialize
+        implementation = BatchKeyedOperator(*arguments)
+        if ttl_s is not None:
+            implementation = ExpiringBatchOperator(*arguments, _convert_duration(f"ttl_s of {name!r}", ttl_s))
         return self._add_operator(name, "keyed", implementation, options, function)
 
     def window(

@@ -1,8 +1,10 @@
 """TTLs and sets of timers give the output of one record at a time, whatever the epochs, rescales and crashes."""
 
 import math
+from ast import literal_eval
 from collections import defaultdict
 from functools import partial
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
@@ -17,8 +19,15 @@ from tests.engine.worker.test_replay import FINAL_TIME_MS, RATES, Traffic, Traff
 from tests.engine.worker.tracked_run import TrackedRun
 from tests.support.workers import WorkerFailedError
 
-TTL_MS = 2500
+TTL_MS = 1500
 STATE_TYPES = {"value": list[int], "map": MapState[int, list[int]], "list": ListState[int]}
+
+
+@pytest.fixture
+def busy_partitions(monkeypatch):
+    """A rare partition would hold back the watermark, so that nothing expires between records."""
+    monkeypatch.setitem(RATES, "prices", [5])
+    monkeypatch.setitem(RATES, "orders", [5, 5])
 
 
 def add_value(kind, may_fail, value, context):
@@ -85,7 +94,7 @@ def compute_expected_output(records, kind, may_fail):
     return output
 
 
-@pytest.mark.usefixtures("immediate_confirmation", "small_pages")
+@pytest.mark.usefixtures("immediate_confirmation", "busy_partitions", "small_pages")
 @pytest.mark.parametrize(("seed", "on_error"), list(enumerate(["fail", "dead_letter"] * 2)))
 def test_output_equals_that_of_one_record_at_a_time(start_workers, seed, on_error):
     max_delay_ms, may_fail = seed // 2 * 300, on_error != "fail"
@@ -104,6 +113,8 @@ def test_output_equals_that_of_one_record_at_a_time(start_workers, seed, on_erro
     TrackedRun(harness, record_limits=[1, 2, 5, 10, 60]).run_until_watermark(Watermark(FINAL_TIME_MS))
     for kind in STATE_TYPES:
         assert harness.output[f"{kind}-sink"] == compute_expected_output(traffic.records, kind, may_fail), kind
+    sizes = [len(literal_eval(each)[2]) for each in harness.output["value-sink"][0]]
+    assert any(later < earlier for earlier, later in pairwise(sizes[:-5]))
 
 
 @pytest.mark.usefixtures("small_pages")
@@ -118,6 +129,54 @@ def test_expired_state_leaves_no_row(start_workers, kind):
     assert count_state_bytes(harness) > 0
     harness.checkpoint(watermark_ms=1099)
     assert count_state_bytes(harness) == 0
+
+
+def count_record(_, context):
+    context.state = (context.state or 0) + 1
+    yield {"count": context.state}
+
+
+def count_batch(batch, state):
+    counts = state["count"]
+    assert not counts[state.is_new].any() and counts[~state.is_new].all()
+    state["count"] = counts + state.record_counts
+    return batch.select().with_columns(count=counts[state.key_indexes] + state.occurrences + 1)
+
+
+@pytest.mark.usefixtures("immediate_confirmation", "busy_partitions")
+@pytest.mark.parametrize("seed", range(3))
+def test_columns_expire_like_a_plain_value(start_workers, seed):
+    traffic = Traffic(seed, seed * 100, has_ties=False)
+    traffic.append_records(len(traffic.records))
+
+    def build_job():
+        job = Job("job", key_groups=16)
+        prices, orders = (job.source(name, TrafficSource(traffic, name, seed * 100)) for name in RATES)
+        prices.union(orders).process("values", count_record, state=int, ttl_s=0.3).sink("expected")
+        prices.union(orders).process_batches("columns", count_batch, state={"count": "int64"}, ttl_s=0.3).sink("actual")
+        return job
+
+    harness = start_workers(build_job, range(1, 4), seed)
+    TrackedRun(harness, record_limits=[2, 10, 60]).run_until_watermark(Watermark(FINAL_TIME_MS))
+    counts = [record["count"] for records in harness.output["expected"].values() for record in records]
+    assert harness.output["actual"] == harness.output["expected"] and counts.count(1) > 12 and max(counts) > 2
+
+
+def test_initial_columns_expire_only_after_a_record(start_workers):
+    def add_operator(stream):
+        options = {
+            "initial_keys": lambda: [["a", "b"]],
+            "initialize": lambda state: state.update("count", slice(None), 5),
+        }
+        return stream.process_batches("columns", count_batch, state={"count": "int64"}, ttl_s=1, **options)
+
+    events = [("a", 0, 0)]
+    harness = start_workers(define_job(events, add_operator))
+    harness.start_epoch(1000, initial_epoch=1)
+    harness.checkpoint(watermark_ms=1000)
+    events += [("a", 1000, 0), ("b", 1000, 0)]
+    harness.checkpoint(watermark_ms=1000)
+    assert harness.output["output"] == {"a": [{"count": 6}, {"count": 1}], "b": [{"count": 6}]}
 
 
 def run_at_clock(harness, time_ms, watermark_ms=500):

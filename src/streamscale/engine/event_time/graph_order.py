@@ -3,7 +3,6 @@
 from streamscale.api.connectors import Source
 from streamscale.api.job import Job
 from streamscale.engine.event_time.in_band import InBandOperator
-from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.timed import TimedOperator
 
 
@@ -65,7 +64,7 @@ def _find_ordered_operators(job: Job) -> set[str]:
         is_untimed_source = isinstance(operator, Source) and not operator.merges_by_event_time
         if is_untimed_source or any(each.upstream in untimed for each in vertex.inputs):
             untimed.add(name)
-        elif is_mixed or isinstance(operator, TimerOperator):
+        elif is_mixed or (isinstance(operator, TimedOperator) and vertex.spec.kind == "keyed"):
             names.add(name)
         if isinstance(operator, TimedOperator):
             origins[name] = {name}

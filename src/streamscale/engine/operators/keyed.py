@@ -9,7 +9,6 @@ import numpy as np
 
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import (
-    DUE_COLUMN,
     PROCESSING_DUE_COLUMN,
     BatchState,
     open_rows,
@@ -29,7 +28,6 @@ from streamscale.engine.operators.key_states import (
 from streamscale.engine.operators.stateless import order_emitted
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
-from streamscale.engine.state.due_index import DueCounts
 from streamscale.engine.state.values import split_by_size
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys
@@ -201,10 +199,6 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         firsts_ms = index.count_rows(processing_time_ms, processing_time_ms + _PROCESSING_LOOKAHEAD_MS).firsts_ms
         return [int(each) for each in firsts_ms[:1]]
 
-    def count_by_due_time(self, input_watermark_ms: int, lookahead_ms: int) -> DueCounts:
-        index = self.store.open_due_index(DUE_COLUMN)
-        return index.count_rows(input_watermark_ms, input_watermark_ms + lookahead_ms)
-
     def _wrap_timer_function(self, function: TimerFunction[Any] | None) -> RecordFunction[Any]:
         def call_function(_record: None, context: KeyContext[Any]) -> Iterable[Any] | None:
             if function is None:  # An earlier version of the job has set the timer.
@@ -213,7 +207,8 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
 
         return self.state_type.wrap_function(call_function, is_timer=True)
 
-    def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
+    def _fire_rows(self, rows: Array, step: OperatorStep) -> OrderedBatch:
+        state = open_rows(self, rows)
         try:
             return self._fire_timers(state, step)
         except TimerChangedError:

@@ -6,7 +6,7 @@ from abc import abstractmethod
 import numpy as np
 
 from streamscale.engine.operators.base import StatefulOperator
-from streamscale.engine.operators.batch_state import DUE_COLUMN, BatchState, open_rows
+from streamscale.engine.operators.batch_state import DUE_COLUMN
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.state.due_index import DueCounts
 from streamscale.engine.state.values import split_by_size
@@ -29,19 +29,20 @@ class TimedOperator(StatefulOperator):
         outputs = []
         step.expected_call_count += len(rows)
         for part in split_by_size(self.store.measure_rows(rows), max_part_bytes):
-            outputs.append(self._fire_entries(open_rows(self, rows[part]), step))
+            outputs.append(self._fire_rows(rows[part], step))
             step.loop_start_count += part.stop - part.start
         return concatenate_ordered(outputs)
 
-    @abstractmethod
     def count_by_due_time(self, input_watermark_ms: int, lookahead_ms: int) -> DueCounts:
         """Count the entries that EpochDone.due_ranges must include. No range spans input_watermark_ms."""
+        index = self.store.open_due_index(DUE_COLUMN)
+        return index.count_rows(input_watermark_ms, input_watermark_ms + lookahead_ms)
 
     def reset_counts(self) -> None:
         """Called when the store's key groups have been restored or moved."""
 
     @abstractmethod
-    def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
+    def _fire_rows(self, rows: Array, step: OperatorStep) -> OrderedBatch | None:
         """Emit the results of due entries, and add their number to step.fired_count."""
 
     def _find_due_rows(self, step: OperatorStep) -> Array:

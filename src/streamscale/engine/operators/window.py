@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from streamscale.api.connectors import DeadLetter
-from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_state
+from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_rows, open_state
 from streamscale.engine.operators.key_calls import create_key_calls
 from streamscale.engine.operators.key_states import KeyContext, StateType, mark_window_records, open_key_states
 from streamscale.engine.operators.stateless import REJECTED, build_output
@@ -63,8 +63,8 @@ class WindowOperator(TimedOperator):
             return np.zeros(0, np.int64)
         return super()._find_due_rows(step)
 
-    def _fire_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
-        with state:
+    def _fire_rows(self, rows: Array, step: OperatorStep) -> OrderedBatch:
+        with open_rows(self, rows) as state:
             ends_ms = state[DUE_COLUMN]
             self._update_counts(ends_ms, -1)
             # A result's event time is the last millisecond of its window, so it is not late downstream.
