@@ -29,9 +29,41 @@ While requests fail, the controller cannot learn that they work again unless it 
 quota looks the same as a shortage and would prevent every later scale-down, hence the release of one node an hour.
 `shortage-dip` is now never late, on the 21 nodes of the static policy.
 
+## One ledger of slots
+
+After a zone outage on real processes, agents refused 39 of 66 moves, and each refusal doubled a back-off. The guess was that the
+agents' measured load is simply a worse estimate than the controller's reservations. It was the controller that was wrong: a move
+that waits for nodes freed its job's old slots in the ledger at once, and other jobs were moved onto them.
+
+Four seeds of `zone-outage` with a short warm-up, in which 12 jobs lose 7 of 17 to 26 nodes. Simulated seconds over the target.
+
+| Version | The worst job | The mean of all jobs |
+| --- | --- | --- |
+| Release 0.5 | 205, 168, 255, 339 | 24, 14, 174, 169 |
+| Claims, the new search, and no overload passed on to other jobs' nodes | 115, 174, 282, 199 | 26, 22, 131, 89 |
+| Ready nodes before starting ones, and short interim moves | 148, 168, 184, 235 | 31, 21, 112, 102 |
+| Agents refuse no slots (three seeds) | 123, 134, 137 | 58, 64, 115 |
+| **Slots count until a pending move has freed them** | 95, 92, 139, 145 | 15, 17, 91, 82 |
+
+The last three rows include the forecast for overloaded jobs that is described below. Agents now check only memory and disk.
+
+## On real processes
+
+Measured once each, with all output right, on five cores that other work kept saturated, so the figures are upper bounds.
+Machines start in 60 s. "Least" is a fluid model in which three times the load is requested at the first fault.
+
+| Case | Release 0.5 | Now | Least |
+| --- | --- | --- | --- |
+| 36 jobs lose a zone of 3 nodes: the worst job | Over 190 s | 103 s; no move refused. It had 8 nodes, the earlier run 7 | 69 s |
+| A job on 12 nodes loses 6, 25 s apart | Over 199 s | 174 s | 39 s |
+
 ## What failed
 
-- Claims bypassed the stepwise requests for bursts: a burst of 8 s took 151 nodes instead of at most 35. A claim now requests
-  at most three times the job's size.
+- Nodes were also requested for the backlog that an *overloaded* job would have once they were ready. A fivefold step was 114 s late instead
+  of 120, for 15% more node time, and the losses above changed by at most 4 s. One spike took 294 nodes instead of 220. Removed.
+- After two separate losses, as many spare nodes were held as had been lost in the last start-up: 116 s instead of 121 for the six
+  losses, for 12% more node time. They start too late to matter. Not kept.
+- Claims bypassed the stepwise requests for bursts: a burst of 8 s took 151 nodes instead of at most 35. A claim is now
+  limited by the same steps.
 - A job counted as stalled after each rescale, because its counters restart. `idle-then-peak` was 262 s late instead of 194.
 - Claims were summed before the cycle's accepted moves had begun. A job with an interim and a pending move requested its nodes twice.

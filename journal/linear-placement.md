@@ -48,6 +48,6 @@ once its nodes differed in speed (`speed_spread = 0.15`), or 5% of them were los
 
 - Swaps for spreading made saturated workers load whole subtasks, with 2% of their time. A late job is no longer spread at that price.
 - A scale-up of a packed job returned state to running workers in its first step, which then took 240 s and blocked the nodes that
-  arrived meanwhile. Running workers now gain only in the last step, and a move on the ready nodes must end before the requested ones are due.
+  arrived meanwhile. Running workers now gain only in the last step, and a move on the ready nodes must end well before the requested ones are due.
 - Sources were first ranked by load alone. A subtask without work then won each round, and two hot subtasks stayed on one worker.
 - A carried-over move counted as a failed search and backed off, so its node was cancelled every 24 s.

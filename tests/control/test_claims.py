@@ -73,7 +73,7 @@ def test_no_node_is_released_until_a_request_succeeds_again():
     assert len(loop.plan_cycle(nodes, QUOTA_PROBE_INTERVAL_S + 1).released_node_ids) == 3
 
 
-@pytest.mark.parametrize(("stall_s", "min_count", "max_count"), [(12, 0, 0), (60, 2, 8), (600, 0, 0)])
+@pytest.mark.parametrize(("stall_s", "min_count", "max_count"), [(12, 0, 0), (60, 4, 8), (600, 0, 0)])
 def test_stalled_job_requests_nodes_for_its_backlog(stall_s, min_count, max_count):
     """The job needs 7.5 slots. Its headroom clears a short stall, and the claim of an endless one expires."""
     loop = ControlLoop(ClusterSettings(CAPACITY, 100, node_startup_s=60))

@@ -19,9 +19,9 @@ from streamscale.scheduler.demand import (
     WeightedPlacement,
     compute_peak_worker_load,
     get_total_slots,
-    get_worker_slots,
 )
 from streamscale.scheduler.objective import get_moved_bytes
+from tests.support.worker_slots import get_worker_slots
 
 CAPACITY = NodeCapacity(slot_count=4, memory_bytes=2**32, disk_bytes=2**32)
 GRAPH = JobGraph(tuple(OperatorSpec(f"source{index}", "source") for index in range(12)), 1024)

@@ -3,8 +3,9 @@ import random
 import pytest
 
 from streamscale.graph.fitting import DISK_FILL_LIMIT
-from streamscale.scheduler.demand import GroupDemand, WeightedPlacement, get_footprints, get_worker_slots
+from streamscale.scheduler.demand import GroupDemand, WeightedPlacement, get_footprints
 from tests.scheduler.test_placement import CAPACITY, create_ledger, find_placement
+from tests.support.worker_slots import get_worker_slots
 
 
 @pytest.mark.xfail(reason="Reservations can exceed a slot by 1%", strict=True, raises=AssertionError)

@@ -172,24 +172,18 @@ class JobAutoscaler:
         """Return whether the last reported freshness or backlog exceeds the freshness target."""
         return max(self._freshness_s, self._estimate.get_lag_s()) > self._config.settings.freshness_target_s
 
-    def forecast_slots(self, available_slots: float, delay_s: float) -> float:
-        """Return the slots that the backlog will need if the job has only available_slots for another delay_s.
+    def forecast_stall_slots(self) -> float:
+        """Return the slots that a job that reads no input will need for its backlog, or 0 if it reads input.
 
-        The result is 0 for a job that keeps up. One that reads no input is assumed to resume at once.
+        The job is assumed to resume at once, and to catch up with its headroom until new nodes are ready.
         """
         config, headroom, groups = self._config, self._headroom, self._measured_groups.values()
         load_slots = sum([group.load_slots for group in groups])
-        if not load_slots or config.settings.policy == "flink-rules":
-            return 0.0
-        utilization = max(load_slots / max(available_slots, 1e-9), *[group.utilization for group in groups])
-        lag_growth = 1 - headroom.saturation / utilization
         stall_s = (self._risk.freshness.time_s or 0.0) - self._input_time_s
-        if stall_s > config.settings.freshness_target_s:
-            lag_s = self._freshness_s + lag_growth * self._estimate.get_lead_s(config)
-        elif lag_growth > 0:
-            lag_s = self._estimate.get_lag_s() + lag_growth * delay_s
-        else:
+        if stall_s <= config.settings.freshness_target_s or not load_slots or config.settings.policy == "flink-rules":
             return 0.0
+        speedup = headroom.saturation / max([headroom.target_utilization, *(group.utilization for group in groups)])
+        lag_s = self._freshness_s - (speedup - 1) * self._estimate.get_lead_s(config)
         ratio = forecast_drain_ratio(config, self._estimate, headroom, lag_s)
         ratio = min(ratio, get_max_drain_ratio(load_slots, self._risk.freshness.mean_load.value))
         slots = [

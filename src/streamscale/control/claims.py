@@ -15,7 +15,6 @@ MIN_CLAIM_S = 2.0  # about two evaluations of a job
 
 @dataclass(slots=True)
 class _Claim:
-    started_at_s: float
     renewed_at_s: float  # when the job became late, or last asked for more capacity
     awaited_at_s: float = -math.inf  # when it last had a pending move, or could not have one
     required_slots: float = 0.0  # the job's total, as of its last usable decision
@@ -38,7 +37,7 @@ class Claims:
             self.late_jobs.discard(name)
         elif name not in self.late_jobs:
             self.late_jobs.add(name)
-            self._claims.setdefault(name, _Claim(now_s, now_s)).renewed_at_s = now_s
+            self._claims.setdefault(name, _Claim(now_s)).renewed_at_s = now_s
 
     def remove_job(self, name: str) -> None:
         self.late_jobs.discard(name)
@@ -50,7 +49,7 @@ class Claims:
         # A job that does not use its claim, as when it keeps failing, holds no node for longer than this.
         timeout_s = max(compute_budget_s(cycle.settings.node_startup_s), MIN_CLAIM_S)
         for name in sorted(self._claims.keys() | cycle.pending.keys() | self.late_jobs):
-            job, claim = cycle.jobs[name], self._claims.setdefault(name, _Claim(now_s, now_s))
+            job, claim = cycle.jobs[name], self._claims.setdefault(name, _Claim(now_s))
             is_deciding = job.view.is_running and not job.view.pending_placement and not job.lacks_metrics
             self._update_claim(cycle, job, claim, is_deciding)
             is_late, is_expired = name in self.late_jobs, now_s - claim.renewed_at_s >= timeout_s
@@ -63,10 +62,8 @@ class Claims:
             held_slots = _sum_held_slots(cycle, name)
             missing_slots = usable_slots = 0.0
             if is_late and job.is_automatic and job.decision and not job.decision.is_limited:
-                delay_s = max(0.0, claim.started_at_s + cycle.settings.node_startup_s - now_s)
-                forecast_slots = job.autoscaler.forecast_slots(_sum_available_slots(cycle, job), delay_s)
-                slot_limit = limiter.get_slot_limit(job, cycle.settings, now_s)
-                missing_slots = min(max(claim.required_slots, forecast_slots), slot_limit) - held_slots
+                required_slots = max(claim.required_slots, job.autoscaler.forecast_stall_slots())
+                missing_slots = min(required_slots, limiter.get_slot_limit(job, cycle.settings, now_s)) - held_slots
                 usable_slots = _count_usable_slots(job, job.decision) - held_slots
             self.missing_slots += max(0.0, missing_slots)
             self.usable_slots += max(
@@ -98,16 +95,6 @@ def _sum_held_slots(cycle: Cycle, name: str) -> float:
             fraction = min(1.0, node.capacity.slot_count / node.total.final_slots)
             held_slots += footprint.final_slots * fraction * node.speed
     return held_slots
-
-
-def _sum_available_slots(cycle: Cycle, job: ManagedJob) -> float:
-    """Return the job's part of the nodes that it runs on. An overcommitted node is divided by reservations."""
-    available_slots = 0.0
-    for node in filter(None, map(cycle.ledger.nodes.get, job.current.layout.node_ids)):
-        if (footprint := node.footprints.get(job.view.name)) and footprint.reserved_slots:
-            fraction = footprint.reserved_slots / node.total.reserved_slots
-            available_slots += fraction * node.capacity.slot_count * node.speed
-    return available_slots
 
 
 def _count_usable_slots(job: ManagedJob, decision: Decision) -> float:

@@ -147,9 +147,8 @@ class _Search:
         if candidate.peak_load <= max_load:
             return False
         held = get_footprints(self._current, self._current, self._demand, ledger.speeds)
-        for node_id, each in get_footprints(
-            candidate.weighted, candidate.weighted, self._demand, ledger.speeds
-        ).items():
+        target = candidate.weighted
+        for node_id, each in get_footprints(target, target, self._demand, ledger.speeds).items():
             node, held_slots = ledger.nodes[node_id], held[node_id].final_slots if node_id in held else 0.0
             is_overloaded = node.occupied_slots + each.final_slots > max_load * node.capacity.slot_count
             if node.occupied_slots and is_overloaded and each.final_slots > held_slots + LOAD_TOLERANCE:

@@ -138,11 +138,6 @@ def compute_worker_loads(
     return np.asarray(np.minimum(loads, max_subtask_slots).sum(axis=0))
 
 
-def get_worker_slots(weighted: WeightedPlacement, demand: JobDemand) -> dict[Slot, float]:
-    """Return compute_worker_loads at normal speed, by slot."""
-    return dict(zip(weighted.layout.worker_indexes, compute_worker_loads(weighted, demand).tolist(), strict=True))
-
-
 def compute_peak_worker_load(weighted: WeightedPlacement, demand: JobDemand, speeds: Mapping[str, float] = {}) -> float:
     """Return the slots that the busiest worker would need."""
     return float(compute_worker_loads(weighted, demand, speeds, math.inf).max())
