@@ -164,6 +164,17 @@ class Source(ABC):
         """
         return None
 
+    def get_watermarks_ms(self) -> Mapping[str, int]:
+        """Return, by partition, the watermark at the offset that take_proofs has last seen, if the source has its own.
+
+        It replaces the one that follows from the event times. A source that merges by event time cannot have one.
+        """
+        return {}
+
+    def needs_epoch(self) -> bool:
+        """Return whether an epoch would change a proof or a watermark, although there is no record to read."""
+        return False
+
     def select_aliases(self, candidates: Sequence[str], partitions: Sequence[str]) -> set[str]:
         """Return the candidates that are another name for one of partitions, which are acquired and polled."""
         return set()

@@ -10,8 +10,8 @@ import pytest
 from streamscale.api.connectors import InputDeletedError
 from streamscale.connectors import KafkaSink
 from tests.support.kafka.cluster import TIMEOUT_S, KafkaCluster
-from tests.support.kafka.parts import build_part
 from tests.support.kafka.topics import Topic, read_indexes
+from tests.support.output_parts import build_part
 from tests.support.source_job import SourceJob
 from tests.support.waiting import wait_until
 

@@ -18,9 +18,9 @@ from streamscale.connectors.formats.base import is_decode_error
 from streamscale.connectors.record_parsing import RECORD_ERRORS
 from streamscale.errors import InvalidInputError
 from tests.support.cluster import OutputReader, rescale_and_wait, start_cluster, submit_file
-from tests.support.kafka.parts import build_part
 from tests.support.kafka.schema_registry import SchemaRegistryServer
 from tests.support.kafka.topics import Topic, read_indexes
+from tests.support.output_parts import build_part
 from tests.support.waiting import wait_until
 
 TIME = datetime(2026, 1, 2, tzinfo=UTC)

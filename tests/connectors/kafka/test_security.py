@@ -9,7 +9,7 @@ from streamscale.connectors import KafkaSink, KafkaSource
 from streamscale.connectors.kafka import clients
 from streamscale.redaction import redact_text
 from tests.support.kafka.cluster import TIMEOUT_S, USER_NAME
-from tests.support.kafka.parts import build_part
+from tests.support.output_parts import build_part
 from tests.support.source_job import SourceJob
 from tests.support.waiting import wait_until
 

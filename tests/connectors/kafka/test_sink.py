@@ -17,7 +17,7 @@ from streamscale.connectors.kafka.message_keys import decode_key, encode_key
 from streamscale.connectors.kafka.messages import Messages
 from streamscale.connectors.kafka.writer import TransactionalWriter
 from streamscale.errors import InvalidInputError
-from tests.support.kafka.parts import build_part
+from tests.support.output_parts import build_part
 from tests.support.waiting import wait_until
 
 # The methods of TransactionalWriter after which a worker is paused or killed, and the number of the call.

@@ -1,7 +1,7 @@
 """The event times of the partitions that a worker reads: their watermarks, and the order of their records."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import accumulate
 
 import numpy as np
@@ -32,6 +32,7 @@ class EventTimeTracker:
         self._epoch = 0
         self._idle_rule = IdleRule()
         self._append_watermark_ms: int | None = None
+        self._own_watermarks_ms: Mapping[str, int] = {}  # see Source.get_watermarks_ms
         self._tombstone_watermark_ms: int | None = None
         # The last tombstone of each series that is not idle. It holds the watermark until the series' next partition.
         self._active_tombstones: list[Partition] = []
@@ -214,6 +215,10 @@ class EventTimeTracker:
                 self._unsaved[partition.index] = partition
         self._read_ahead.clear()
         self.probe_successors(unread)
+        previous_ms, self._own_watermarks_ms = self._own_watermarks_ms, self._source.get_watermarks_ms()
+        for partition in partitions if previous_ms else ():
+            if self._own_watermarks_ms.get(partition.name, NO_WATERMARK_MS) > previous_ms.get(partition.name, math.inf):
+                self.series_times[partition.series].activity.active_epoch = self._epoch
         if (watermark_ms := self._append_watermark_ms) is not None:
             for partition in partitions:
                 if partition.offset == partition.end_offset:
@@ -256,6 +261,8 @@ class EventTimeTracker:
         No watermark passes the arrival time of the next unread record, less max_delay_s. A producer whose clock is
         slightly ahead therefore makes no record late.
         """
+        if partition.name in self._own_watermarks_ms:
+            return self._own_watermarks_ms[partition.name]
         arrived_at_ms = max(arrived_at_ms, math.ceil(partition.covered_at_s * 1000) or now_ms)
         limit_ms = now_ms if partition.is_deleted else min(now_ms, arrived_at_ms)
         if not self.has_append_times:
@@ -271,7 +278,8 @@ class EventTimeTracker:
         That of a producer whose clock is ahead rises further during an outage, and would leave the others behind.
         """
         series = self.series_times[partition.series]
-        return series.latest_time_ms - series.activity.clock_lead_ms - self._delay_ms
+        time_ms = series.latest_time_ms - series.activity.clock_lead_ms - self._delay_ms
+        return self._own_watermarks_ms.get(partition.name, time_ms)
 
     def _get_max_clock_ms(self) -> int:
         """Return the latest time that this node's clock, or one that set a watermark, has shown."""

@@ -111,6 +111,8 @@ class SourceReader:
         self._is_discovery_delayed = self._detects_changes = self._is_listing_late = False
         self._listing: tuple[int, _Discovery] | None = None  # the epoch of the latest Source.request_listing
         self._reported_ms: int | None = None
+        # The partitions of an attempt's first discovery can be of any age, so their records do not count as arrivals.
+        self._first_addition_epoch = math.inf
         # Of the current epoch.
         self._epoch = self._record_limit = 0
         self._offsets: dict[int, int] = {}
@@ -165,6 +167,7 @@ class SourceReader:
         return [*self._admitted, *self._discovered]
 
     def add_partitions(self, names: list[str], owned: KeyGroupMask, first_epoch: int) -> None:
+        self._first_addition_epoch = min(self._first_addition_epoch, first_epoch)
         self._acquire_partitions(self._register_partitions(names, owned, first_epoch))
         remaining = self._source.select_new_partitions(list(self._discovered), self._names)
         self._admitted |= {name: (first_epoch, self._discovered[name]) for name in self._discovered.keys() & names}
@@ -332,6 +335,9 @@ class SourceReader:
     def poll_end_offsets(self) -> None:
         self._poll_partitions(self.partitions)
 
+    def needs_epoch(self) -> bool:
+        return self._source.needs_epoch()
+
     def get_backlog(self, partition: Partition) -> float:
         """Return the estimated number of unread records."""
         gap_count = max(0, partition.first_end_offset - (partition.offset or 0)) * (1 - partition.density)
@@ -428,10 +434,13 @@ class SourceReader:
 
     def _refresh_partitions(self) -> None:
         """Find the offsets of the partitions that are new, deleted or re-created, and those with unread input."""
-        for partition in self.partitions:
-            if partition.offset is None and partition.first_epoch <= self._epoch:
-                partition.offset = self._offsets[partition.index] = self._source.get_start_offset(partition.name)
+        started = [each for each in self.partitions if each.offset is None and each.first_epoch <= self._epoch]
+        for partition in started:
+            partition.offset = self._offsets[partition.index] = self._source.get_start_offset(partition.name)
         self.poll_end_offsets()
+        for partition in started:
+            if partition.first_epoch > self._first_addition_epoch:  # A new file can be complete at its first poll.
+                partition.arrived_offsets = max(0, partition.get_unread_offsets())
         now_s, self._unread, has_tombstones = time.monotonic(), [], False
         for partition in self.partitions:
             self._times.record_poll(partition, partition.name in self._blocked)

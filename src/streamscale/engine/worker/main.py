@@ -15,6 +15,7 @@ from typing import NoReturn, TypeVar
 import msgspec
 import uvloop
 
+from streamscale.api.context import get_context
 from streamscale.connectors.files.departed_file import agent_link
 from streamscale.engine.exchange.peers import PeerNetwork
 from streamscale.engine.exchange.shared_reads import SegmentServer, SharedSegmentReader
@@ -85,7 +86,7 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
             os.chdir(config.program.working_directory)
         capture_output()
         job = load_job(config.program, state_directory.parent / "program")
-        job.name = config.job_name
+        job.name, get_context().store_url = config.job_name, config.store_url
         if config.outline:
             align_job(job, config.outline)
         graph = job.build_topology()

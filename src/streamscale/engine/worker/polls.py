@@ -9,4 +9,4 @@ def has_new_input(reader: SourceReader) -> bool:
         return True
     reader.poll_end_offsets()
     is_changed = any(each.is_deleted or each.get_unread_offsets() for each in reader.partitions)
-    return is_changed or reader.get_unread_since_s() is not None
+    return is_changed or reader.needs_epoch() or reader.get_unread_since_s() is not None

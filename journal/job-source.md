@@ -1,0 +1,33 @@
+# One job reads another
+
+Chaining two jobs through a directory was exact, but the reader measured 0 events/s, rescaled 1→4→1→3, and closed its windows 34 s late: each file was a new partition.
+Committed output is already in the checkpoint store, so `JobSource` follows the manifest log instead.
+
+## Partitions and offsets
+
+| Option | Outcome |
+| --- | --- |
+| A partition for each part index | Each subtask would load only its own parts. But keys move between the writer's workers, so a key's records would be in several partitions, out of order |
+| One partition | Ordered, but cannot be scaled |
+| Ranges of key hashes | Chosen. The log does not say which keys a part has, so every subtask loads every part |
+
+The log has each part's record count, but none by key. So all partitions count all of the sink's records as offsets, and each has gaps where other partitions' records are. The engine
+already converts between offsets and records, so arrivals and backlog need no part to be loaded. Retention deletes the history from which that count derives, so a partition's proof anchors
+its offset at one checkpoint: the job's ID, the epoch, its cut time and a log position. The same anchor shows an expiry, a deleted job and a restored log.
+
+Loading every part in every subtask limits one source to the decoding speed of one core. Parts that are sorted and indexed by key group would remove that limit, at the cost of a new output format.
+
+## The watermark
+
+The log has the watermarks of operators with windows or timers and of their sources. The source takes the lowest of the nearest ones above the sink, once a checkpoint is read whole.
+For a job without such operators the coordinator tracks no idle partitions, and logs no watermark. The options for those:
+
+| Option | Outcome |
+| --- | --- |
+| The engine's watermark for each partition | A checkpoint of a backlog spans hours, and its parts are read one after the other, so the first part makes the second late. A partition with few keys holds windows for the idle timeout |
+| The latest event time of a checkpoint | One record from a fast clock makes a whole backlog late |
+| Its earliest | One device with a stopped clock holds the watermark forever |
+| The median, and the latest after 10 s of silence | Chosen. It trails by half a checkpoint, and still lets the last windows close |
+| Log a watermark for every sink | Exact also for lagging partitions. It needs idle timeouts in jobs that have no use for them, and commits from idle jobs. Not built |
+
+These were decided by reasoning, not measured.
