@@ -270,6 +270,9 @@ class RestorePendingError(ConnectionError):
 
 
 class Sink(ABC):
+    # True if publish stores its parts durably, but only flush_output makes them visible.
+    buffers_output: bool = False
+
     @abstractmethod
     def publish(self, part: OutputPart) -> None:
         """Write part to the external system atomically, unless it is already there.
@@ -277,6 +280,14 @@ class Sink(ABC):
         Any worker may repeat a part at any later time. After an exception the call is retried with back-off.
         Raise RejectedRecordsError to let the user send records to dead letters.
         """
+
+    def flush_output(self, part: OutputPart, is_final: bool) -> None:
+        """Make the published output visible, if that is due or is_final. part is empty, and only names the sink.
+
+        With buffers_output, another thread of one worker calls it about once a second, and with is_final before the
+        job is cancelled or upgraded. A worker that was replaced may still call it.
+        """
+        return None
 
     def list_cursors(self, part: OutputPart) -> Mapping[str, int]:
         """Return the highest published epoch of each term ID, for the cluster_id, job_name and sink of part."""

@@ -204,7 +204,13 @@ class SetVariables(Message):
     variables: dict[str, str]
 
 
-WorkerCommand = Deploy | StartEpoch | PollSources | Commit | Prefetch | CancelPrefetch | Preload | SetVariables
+class FlushSinks(Message):
+    """The attempt has ended. The worker makes its sinks' buffered output visible, and then sends OutputBuffered."""
+
+
+WorkerCommand = (
+    Deploy | StartEpoch | PollSources | Commit | FlushSinks | Prefetch | CancelPrefetch | Preload | SetVariables
+)
 
 
 class KeyGroupLoad(msgspec.Struct, array_like=True):
@@ -303,6 +309,10 @@ class SourceBacklog(Message):
 class SourcesPolled(Message):
     poll_number: int
     needs_epoch: bool = False  # a source has input or has changed, or a sink has work
+
+
+class OutputBuffered(Message):
+    is_buffered: bool  # whether the worker needs FlushSinks before it is replaced
 
 
 class DeployRequest(Message):
@@ -413,6 +423,7 @@ WorkerEvent = (
     EpochDone
     | SourceBacklog
     | SourcesPolled
+    | OutputBuffered
     | DeployRequest
     | RestoreProgress
     | Prefetched

@@ -38,12 +38,16 @@ class DirectoryStore(ObjectStore):
 
     def initialize(self) -> Self:
         try:
-            create_directory(self._root / _STAGING_DIRECTORY)
+            self.create_directories()
             # The store holds job parameters, which can be passwords.
             if (mode := stat.S_IMODE(self._root.stat().st_mode)) & stat.S_IRWXO:
                 self._root.chmod(mode & ~stat.S_IRWXO)
         except OSError as error:
             raise InvalidInputError(f"cannot create checkpoint store {self.url}: {error}") from error
+        return self
+
+    def create_directories(self) -> Self:
+        create_directory(self._root / _STAGING_DIRECTORY)
         return self
 
     def is_full(self) -> bool:

@@ -55,6 +55,7 @@ class Attempt:
         self.load_report_epoch = 0  # the latest whose key group loads and sizes have arrived
         self.phase: phases.Phase = phases.Steady()
         self.long_epochs = LongEpochSchedule()
+        self.buffering_slots: set[Slot] = set()  # see OutputBuffered
         self._is_interim_switch = False  # from its scheduling to its commit; see rescaling/interim.py
         self._stall_reasons: dict[Slot, str] = {}
         self._context = context

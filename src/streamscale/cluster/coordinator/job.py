@@ -280,6 +280,8 @@ class JobMachine:
                 attempt.handle_backlog(slot.node_id, backlog)
             case protocol.SourcesPolled() as polled, WithAttempt(attempt=attempt):
                 attempt.handle_sources_polled(polled, now_s)
+            case protocol.OutputBuffered(is_buffered=True), WithAttempt(attempt=attempt):
+                attempt.buffering_slots.add(slot)
             case protocol.DeployRequest(), WithAttempt(attempt=attempt):
                 attempt.handle_deploy_request(slot)
             case protocol.RestoreProgress() as progress, WithAttempt() if self._trace:
@@ -360,7 +362,7 @@ class JobMachine:
             if not state.attempt.is_stopped() or state.attempt.has_unpublished_output():
                 return
         self._drain_attempt("the job was cancelled", now_s)
-        if now_s >= self._cancel_deadline_s:
+        if now_s >= self._cancel_deadline_s and not (self._drain and self._drain.has_buffered_output()):
             self._drain = None
 
     def _advance_planned_stop(self, now_s: float) -> Event | None:

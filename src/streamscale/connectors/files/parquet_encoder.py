@@ -3,7 +3,7 @@
 import math
 import re
 import struct
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
 from functools import partial
@@ -20,6 +20,7 @@ from streamscale.errors import InvalidInputError
 
 Converter = Callable[[Any], Any]
 
+_ROW_GROUP_BYTES = 16 << 20  # before compression
 _ARROW_TYPES = {
     str: pyarrow.string(),
     int: pyarrow.int64(),
@@ -46,6 +47,26 @@ class ParquetEncoder:
         with pyarrow.parquet.ParquetWriter(stream, pyarrow.schema(self._types), compression="zstd") as writer:
             for row_group in self._build_row_groups(records):
                 writer.write_table(row_group)
+        return memoryview(stream.getvalue())
+
+    def describe_columns(self) -> str:
+        return ", ".join(f"{name}: {column_type}" for name, column_type in sorted(self._types.items()))
+
+    def merge_files(self, contents: Sequence[bytes]) -> memoryview:
+        """Join results of encode_records, in row groups of a useful size."""
+        tables = (pyarrow.parquet.ParquetFile(pyarrow.BufferReader(each)).read(use_threads=False) for each in contents)
+        stream, pending, pending_bytes = pyarrow.BufferOutputStream(), [next(tables)], 0
+        schema = pending[0].schema
+        # Each table has its own dictionaries, whose union may not fit the declared index type.
+        max_bytes = 0 if "dictionary<" in self.describe_columns() else _ROW_GROUP_BYTES
+        with pyarrow.parquet.ParquetWriter(stream, schema, compression="zstd") as writer:
+            for table in tables:
+                if pending_bytes >= max_bytes:
+                    writer.write_table(pyarrow.concat_tables(pending))
+                    pending, pending_bytes = [], 0
+                pending.append(table.select(schema.names))
+                pending_bytes += table.nbytes
+            writer.write_table(pyarrow.concat_tables(pending))
         return memoryview(stream.getvalue())
 
     def _build_row_groups(self, records: list[Any]) -> Iterator[pyarrow.Table]:

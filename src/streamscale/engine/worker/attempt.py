@@ -11,6 +11,7 @@ from streamscale.engine.exchange.messages import StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.operators.asynchronous import get_call_thread
 from streamscale.engine.operators.sink import SinkOperator
+from streamscale.engine.publishing.flusher import SinkFlusher
 from streamscale.engine.publishing.publisher import Publisher
 from streamscale.engine.publishing.publisher_group import PublisherGroup
 from streamscale.engine.sources.operator import SourceReader
@@ -45,6 +46,7 @@ from streamscale.protocol.worker import (
     Commit,
     Deploy,
     EpochDone,
+    OutputBuffered,
     OutputLost,
     PartPublished,
     Prefetch,
@@ -115,6 +117,13 @@ class Attempt:
             for name, sink in sinks.items()
         }
         self._publisher = PublisherGroup(publishers)
+        self.flusher = SinkFlusher(
+            job.name,
+            sinks,
+            environment.object_store,
+            deploy.lineage,
+            lambda is_buffered: environment.emit(OutputBuffered(deploy.attempt, is_buffered)),
+        )
         for part in deploy.unpublished:
             if part.info.sink not in sinks:
                 raise ValueError(f"sink {part.info.sink!r} has unpublished output, but the job has no such connector")
@@ -276,7 +285,8 @@ class Attempt:
 
     def get_stall_reason(self) -> str:
         store_reasons = [store.stall_reason for store in self._environment.stores.values()]
-        return self._uploader.stall_reason or self._publisher.stall_reason or max(store_reasons, default="")
+        sink_reason = self._publisher.stall_reason or self.flusher.stall_reason
+        return self._uploader.stall_reason or sink_reason or max(store_reasons, default="")
 
     def close(self) -> None:
         resume_cycle_collection()
@@ -304,6 +314,7 @@ class Attempt:
         for store in self._environment.stores.values():
             has_more |= store.poll()
         due_s = self._next_generation.advance_round(self.received_copies) if self._next_generation else math.inf
+        due_s = min(due_s, self.flusher.poll_flushes())
         return 0.0 if has_more else due_s
 
     def _process_task(self, task: ProcessTask | CutTask | FinishCallsTask, start_s: float) -> None:

@@ -25,6 +25,7 @@ from streamscale.protocol.worker import (
     DeployRequest,
     EpochAbandoned,
     Failed,
+    FlushSinks,
     MetricsReport,
     PollSources,
     Prefetch,
@@ -115,6 +116,8 @@ class WorkerRuntime:
                 self._expect_report(message.spacing_s)
             case Commit():
                 attempt.apply_commit(message)
+            case FlushSinks():
+                attempt.flusher.start_final_flush()
             case Prefetch():
                 attempt.start_prefetch(message)
             case CancelPrefetch():

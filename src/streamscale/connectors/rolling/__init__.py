@@ -1,0 +1,1 @@
+"""Merges the output of a file sink into large files, in S3 or in a directory."""
