@@ -26,6 +26,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Epoch admission as the only backpressure](epoch-admission.md)
 - [An epoch is bounded in time and bytes](epoch-bounds.md)
 - [The fixed cost of an epoch, and the highest utilization](epoch-cost.md)
+- [One job reads another](job-source.md)
+- [Files of a useful size in S3](rolled-files.md)
 - [Exactly once into Kafka](kafka-sink.md)
 - [A replay equals the live run](event-time.md)
 - [The exchange between workers](exchange.md)

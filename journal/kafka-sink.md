@@ -45,3 +45,15 @@ Measured with 2.17 against Kafka 4.3.2, and checked in its source.
 
 Confluent's `AvroDeserializer` took 20 µs for a record of five integers, and fastavro alone 5 µs. The formats therefore use Confluent's client only for schemas. That also separates a registry's failure,
 which must stop the job, from a bad value, which must not. `MessageToDict` turns 64-bit integers into text and bytes into base64, so Protobuf has its own conversion.
+
+## Results
+
+The relay example on a backlog of 500,000 messages, alternating with Quix Streams 3.28.2 with exactly-once, a commit interval of 1 s and otherwise its defaults, on one broker and an idle 32-core machine. Both outputs were checked.
+
+| Run | Events per CPU second | Quix Streams | Ratio | The broker's CPU seconds, for each |
+| --- | --- | --- | --- | --- |
+| 1 | 37,994 | 14,979 | 2.5 | 6.3; 19.2 |
+| 2 | 56,433 | 16,361 | 3.4 | 3.1; 16.2 |
+| 3 | 45,788 | 13,437 | 3.4 | 4.0; 22.1 |
+
+The sink takes about an eighth of the worker's main thread, and the source a sixth.

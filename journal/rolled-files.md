@@ -23,4 +23,5 @@ A part that is repeated after its roll is below a cursor, and is deleted.
 Without a last roll, cancelling a backfill would hide its last five minutes. An empty last part would have reused the publication queue, but an upgrade commits no last checkpoint, and a cancellation only sometimes.
 So the coordinator sends `FlushSinks` once the ended attempt has published its output, and only to workers that have reported such a sink.
 
-One roller is a limit: nothing slows the job down if it falls behind.
+One roller is a limit: nothing slows the job down if it falls behind. On 3 million records of 100 bytes in four partitions, in a local directory, it merged 1.1 million records per CPU second for Parquet,
+and 1.6 million for JSON Lines, with 170 MiB more memory. Staging took 330,000 and 520,000 records per CPU second, and scales with the sink.
