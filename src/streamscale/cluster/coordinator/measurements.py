@@ -191,9 +191,7 @@ class JobMeasurements:
                 busy_fractions[group] += interval.busy_s / (interval.duration_s * new.subtask_count)
         self.busy_slots |= {group: fraction * parallelism[group] for group, fraction in busy_fractions.items()}
         return {
-            group: SubtaskLoad(
-                busy_fraction, self.state_bytes.get(group, 0) // parallelism[group], self.memory.reserved_bytes
-            )
+            group: SubtaskLoad(busy_fraction, self.state_bytes.get(group, 0) // parallelism[group])
             for group, busy_fraction in busy_fractions.items()
         }
 

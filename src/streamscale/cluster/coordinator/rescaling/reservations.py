@@ -3,6 +3,8 @@
 import math
 import zlib
 
+from msgspec.structs import replace
+
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext
@@ -28,6 +30,14 @@ class ReservationUpdater:
             return
         context.measurements.memory.update_reservation(attempt.get_node_ids(), now_s)
         loads = context.measurements.sample_loads(metrics, context.record.graph, assignment.get_parallelism())
+        # The controller plans with a new amount of memory at once, so it must not wait for a sample of the CPU load.
+        memory_bytes = context.measurements.memory.reserved_bytes
+        loads = {
+            group: replace(
+                loads.get(group) or context.loads.get(group, SubtaskLoad()), worker_memory_bytes=memory_bytes
+            )
+            for group in assignment.placement
+        }
         if any(_exceeds_load_tolerance(load, context.loads.get(group, SubtaskLoad())) for group, load in loads.items()):
             context.update_loads(loads)
             context.workers.retain_workers(context.attempt, compute_reservations(assignment, context.loads))
