@@ -18,8 +18,9 @@ from streamscale.graph.shifts import Holders
 MIN_OVERLOAD = 0.8
 # An overloaded worker is relieved to the level that all of the group's workers would share, but no further than this.
 _MIN_LEVEL = 0.65
-# A worker is overloaded once it has used this much of the level's headroom. A small excess is an estimation error.
-_HEADROOM_FRACTION = 0.33
+# A smaller excess over the level is mostly noise. To follow it costs more in transfers and reads than it gains.
+_OVERLOAD_MARGIN = 0.13
+# The smallest difference in load that is worth a transfer.
 _MIN_EXCESS = 0.04
 # Receivers may exceed the level by this much, so that a few of them suffice.
 _RECEIVER_EXCESS = 0.04
@@ -90,7 +91,7 @@ def compute_level(loans: GroupLoans, group_loads: Floats, worker_loads: Floats) 
 
 
 def get_overload_threshold(level: float) -> float:
-    return max(MIN_OVERLOAD, level + max(_MIN_EXCESS, _HEADROOM_FRACTION * (1 - level)))
+    return max(MIN_OVERLOAD, level + _OVERLOAD_MARGIN)
 
 
 class GroupBalancer:
@@ -152,7 +153,7 @@ class GroupBalancer:
         own = loans.get_own_key_groups(owner)
         lent = own[(loans.holders[own] != owner) & (self._holders[own] != owner)]
         full_load = load + self._costs.worst_loads[owner] * loans.fractions[lent].sum()
-        if full_load < self._threshold - _MIN_EXCESS and not self._has_empty_worker:
+        if full_load < max(MIN_OVERLOAD - _MIN_EXCESS, self._level + _MIN_EXCESS) and not self._has_empty_worker:
             room = np.inf
         elif load < self._level - _RECALL_MARGIN:
             room = (self._level - load) / self._costs.worst_loads[owner]
