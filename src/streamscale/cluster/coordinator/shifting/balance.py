@@ -19,7 +19,7 @@ MIN_OVERLOAD = 0.8
 # An overloaded worker is relieved to the level that all of the group's workers would share, but no further than this.
 _MIN_LEVEL = 0.65
 # A smaller excess over the level is mostly noise. To follow it costs more in transfers and reads than it gains.
-_OVERLOAD_MARGIN = 0.13
+_OVERLOAD_MARGIN = 0.1
 # The smallest difference in load that is worth a transfer.
 _MIN_EXCESS = 0.04
 # Receivers may exceed the level by this much, so that a few of them suffice.
@@ -39,6 +39,7 @@ class GroupLoans:
     def __init__(self, owners: Holders, worker_count: int) -> None:
         self.owners = self.holders = owners
         self.last_borrowers = owners.copy()
+        self.lent_at_s = np.zeros(len(owners))
         self.worker_count = worker_count
         # Of each key group: its fraction of the group's records, and its state.
         self.fractions: Floats = np.full(len(owners), 1 / len(owners))
@@ -80,14 +81,15 @@ class GroupCosts(NamedTuple):
     return_s: float
 
 
-def compute_level(loans: GroupLoans, group_loads: Floats, worker_loads: Floats) -> float:
-    """Return the load that all workers would have if the group's records were divided to equalize it."""
-    other_loads, is_used = worker_loads - group_loads * loans.shares, np.ones(len(group_loads), bool)
+def compute_level(loans: GroupLoans, group_loads: Floats, worker_loads: Floats, is_used: NDArray[np.bool_]) -> float:
+    """Return the load that the workers of is_used would have if their records were divided to equalize it."""
+    other_loads = worker_loads - group_loads * loans.shares
+    share, weights = loans.shares[is_used].sum(), is_used / group_loads
     while True:
-        level = float((1 + (other_loads / group_loads)[is_used].sum()) / (1 / group_loads)[is_used].sum())
-        if not (is_full := is_used & (other_loads > level)).any() or is_full.sum() == is_used.sum():
+        level = float((share + other_loads @ weights) / weights.sum())
+        if not (is_full := (weights > 0) & (other_loads > level)).any() or is_full.sum() == np.count_nonzero(weights):
             return level
-        is_used &= ~is_full
+        weights[is_full] = 0
 
 
 def get_overload_threshold(level: float) -> float:
@@ -102,22 +104,23 @@ class GroupBalancer:
         self._costs = costs
         self._limits = limits
         self._holders = loans.holders.copy()
-        self._level = compute_level(loans, costs.recent_loads, limits.loads)
-        self._has_empty_worker = bool(loans.is_empty.any())
-        self._threshold = get_overload_threshold(self._level)
-        min_level = _MIN_LEVEL
-        if self._has_empty_worker:
-            self._threshold, min_level = self._level * (1 + _MIN_EXCESS), 0.0
-        self._level = max(self._level, min_level)
-        self._max_load = max(compute_level(loans, costs.worst_loads, limits.worst_loads), min_level) + _RECEIVER_EXCESS
+        # An empty worker fills at the pace of its reads, so no overloaded one may depend on it.
+        level = compute_level(loans, costs.recent_loads, limits.loads, ~loans.is_empty)
+        worst_level = compute_level(loans, costs.worst_loads, limits.worst_loads, ~loans.is_empty)
+        self._threshold = get_overload_threshold(level)
+        self._level = max(level, _MIN_LEVEL)
+        self._max_load = max(worst_level, _MIN_LEVEL) + _RECEIVER_EXCESS
 
     def plan_holders(self) -> Holders:
-        limits = self._limits
+        loans, limits = self._loans, self._limits
         overloaded = np.flatnonzero(limits.loads > self._threshold)
         for worker in overloaded[np.argsort(-limits.loads[overloaded])].tolist():
             self._relieve_worker(worker)
-        for owner in np.unique(self._loans.owners[self._loans.lent_key_groups]).tolist():
-            self._recall_loans(owner)
+        if loans.is_empty.any():
+            self._fill_empty_workers()
+        else:
+            for owner in np.unique(loans.owners[loans.lent_key_groups]).tolist():
+                self._recall_loans(owner)
         return self._holders
 
     def _relieve_worker(self, worker: int) -> None:
@@ -128,24 +131,41 @@ class GroupBalancer:
         for owner in np.unique(loans.owners[borrowed]).tolist():
             candidates = borrowed[loans.owners[borrowed] == owner]
             excess -= self._move_key_groups(worker, owner, candidates, min(excess, self._get_room(owner)))
-        own = loans.get_own_key_groups(worker)
-        kept = own[(loans.holders[own] == worker) & (loans.fractions[own] > 0)]
-        excess = min(excess, loans.fractions[kept].sum() - _MIN_KEPT_FRACTION * loans.fractions[own].sum())
-        # The most load for the least state.
-        kept = kept[np.argsort((loans.state_bytes[kept] + 1) / loans.fractions[kept], kind="stable")]
         scores = limits.worst_loads.copy()
-        scores[np.unique(loans.last_borrowers[own])] -= _FORMER_BORROWER_BONUS
-        scores[(limits.transfer_budgets_s <= 0) | (limits.worst_loads >= self._max_load)] = np.inf
-        for borrower in np.argsort(scores)[:_MAX_PARTNER_COUNT].tolist():
+        scores[np.unique(loans.last_borrowers[loans.get_own_key_groups(worker)])] -= _FORMER_BORROWER_BONUS
+        (borrowers,) = (
+            (limits.transfer_budgets_s > 0) & (limits.worst_loads < self._max_load - _MIN_EXCESS / 2)
+        ).nonzero()
+        partner_count = 0
+        for borrower in borrowers[np.argsort(scores[borrowers])[: 3 * _MAX_PARTNER_COUNT]].tolist():
             # A small remainder is not worth another partner.
-            if excess * self._costs.recent_loads[worker] < _MIN_EXCESS / 2 or scores[borrower] == np.inf:
+            if excess * self._costs.recent_loads[worker] < _MIN_EXCESS / 2 or partner_count == _MAX_PARTNER_COUNT:
                 break
-            candidates = kept[(self._holders[kept] == worker) & (loans.excluded_borrowers[kept] != borrower)]
-            # First those whose values the borrower has, and last those whose values another has.
-            last_borrowers = loans.last_borrowers[candidates]
-            ranks = np.where(last_borrowers == borrower, 0, np.where(last_borrowers == worker, 1, 2))
-            candidates = candidates[ranks.argsort(kind="stable")]
-            excess -= self._move_key_groups(worker, borrower, candidates, min(excess, self._get_room(borrower)))
+            fraction = self._lend_key_groups(worker, borrower, min(excess, self._get_room(borrower)))
+            excess, partner_count = excess - fraction, partner_count + (fraction > 0)
+
+    def _fill_empty_workers(self) -> None:
+        """Each takes from the busiest others, until all have about the same load."""
+        loans, loads, group_loads = self._loans, self._limits.loads, self._costs.recent_loads
+        level = compute_level(loans, group_loads, loads, np.ones_like(loans.is_empty))
+        for worker in np.flatnonzero(loans.is_empty).tolist():
+            for lender in np.argsort(-loads * ~loans.is_empty)[:_MAX_PARTNER_COUNT].tolist():
+                room = level - self._limits.worst_loads[worker]
+                if min(room, loads[lender] - level) > level * _MIN_EXCESS:
+                    fraction = min(room / group_loads[worker], (loads[lender] - level) / group_loads[lender])
+                    self._lend_key_groups(lender, worker, fraction)
+
+    def _lend_key_groups(self, lender: int, borrower: int, max_fraction: float) -> float:
+        loans, own = self._loans, self._loans.get_own_key_groups(lender)
+        kept = own[(loans.holders[own] == lender) & (self._holders[own] == lender) & (loans.fractions[own] > 0)]
+        spare_fraction = loans.fractions[kept].sum() - _MIN_KEPT_FRACTION * loans.fractions[own].sum()
+        candidates = kept[loans.excluded_borrowers[kept] != borrower]
+        # First those whose values the borrower has, and last those whose values another has. Among equals, the most
+        # load for the least state.
+        last_borrowers = loans.last_borrowers[candidates]
+        ranks = np.where(last_borrowers == borrower, 0, np.where(last_borrowers == lender, 1, 2))
+        order = np.lexsort([(loans.state_bytes[candidates] + 1) / loans.fractions[candidates], ranks])
+        return self._move_key_groups(lender, borrower, candidates[order], min(max_fraction, spare_fraction))
 
     def _recall_loans(self, owner: int) -> None:
         """End the owner's loans if it has room for all of them, or else as many as bring it up to the level."""
@@ -153,7 +173,7 @@ class GroupBalancer:
         own = loans.get_own_key_groups(owner)
         lent = own[(loans.holders[own] != owner) & (self._holders[own] != owner)]
         full_load = load + self._costs.worst_loads[owner] * loans.fractions[lent].sum()
-        if full_load < max(MIN_OVERLOAD - _MIN_EXCESS, self._level + _MIN_EXCESS) and not self._has_empty_worker:
+        if full_load < max(MIN_OVERLOAD - _MIN_EXCESS, self._level + _MIN_EXCESS):
             room = np.inf
         elif load < self._level - _RECALL_MARGIN:
             room = (self._level - load) / self._costs.worst_loads[owner]

@@ -37,6 +37,9 @@ _FREE_DISK_FRACTION = 0.5
 # more of its time it already waits for such reads.
 _COLD_BYTES_PER_SHIFT = 32 << 20
 _MAX_READ_WAIT_FRACTION = 0.2
+# A borrower cannot rewrite what it got while the lender still restored. So old loans end, a few at a time.
+_MAX_LOAN_S = 600.0
+_EXPIRED_FRACTION_PER_SHIFT = 0.02
 _LOG_INTERVAL_S = 10.0
 _NO_WORKER = np.iinfo(np.uint16).max
 
@@ -136,7 +139,7 @@ class ShiftPlanner:
             for group, slots in assignment.placement.items()
         }
         self._has_empty_worker = any(loans.is_empty.any() for loans in self._loans.values())
-        self._updated_at_s = -math.inf
+        self._updated_at_s = now_s - _MIN_UPDATE_INTERVAL_S
         self._has_estimates = self._has_current_fractions = False
         self._is_shift_useful = True
 
@@ -194,7 +197,7 @@ class ShiftPlanner:
         for index, loans in enumerate(self._loans.values()):
             members = self._costs.get_members(index)
             loads = slot_loads[self._costs.member_slots[members]]
-            yield compute_level(loans, group_loads[members], loads), float(loads.max())
+            yield compute_level(loans, group_loads[members], loads, ~loans.is_empty), float(loads.max())
 
     def _sum_by_slot(self, group_loads: Floats) -> Floats:
         shares = np.concatenate([loans.shares for loans in self._loans.values()])
@@ -219,6 +222,9 @@ class ShiftPlanner:
             group_costs = GroupCosts(recent_loads[members], worst_loads[members], *transfers_s)
             holders = GroupBalancer(loans, group_costs, WorkerLimits(*limits)).plan_holders()
             by_slot[:, costs.member_slots[members]] = limits
+            expired = loans.lent_key_groups[loans.lent_at_s[loans.lent_key_groups] < self._updated_at_s - _MAX_LOAN_S]
+            expired = expired[: math.ceil(len(expired) * _EXPIRED_FRACTION_PER_SHIFT)]
+            holders[expired] = loans.owners[expired]
             if np.count_nonzero(holders != loans.holders):
                 targets[group] = holders
         return targets
@@ -250,6 +256,7 @@ class ShiftPlanner:
             loans = self._loans[group]
             if (moves := describe_moves(loans.holders, holders)).key_groups:
                 shift[group], loans.holders, self.last_epoch = moves, holders, epoch
+                loans.lent_at_s[np.frombuffer(moves.key_groups, "<u2")] = self._updated_at_s
                 loans.update_shares()
                 loans.last_borrowers[loans.lent_key_groups] = holders[loans.lent_key_groups]
         if not self._source_groups.isdisjoint(shift):
