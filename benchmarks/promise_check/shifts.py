@@ -66,7 +66,11 @@ def describe_shift(planner, shift, is_random):
 
 def install_random_shifts():
     """A preload function."""
-    wrap_on_import({"streamscale.cluster.coordinator.shifting.planner": {"ShiftPlanner.plan_shift": add_random_shifts}})
+    wrap_on_import(
+        {"streamscale.cluster.coordinator.shifting.planner": {"ShiftPlanner.plan_shift": add_random_shifts}},
+        # The jobs' state is too small for an interim assignment to pay.
+        {"streamscale.cluster.coordinator.rescaling.interim": {"MIN_SUBTASK_BYTES": lambda _: 4 << 20}},
+    )
 
 
 class ShiftLog:

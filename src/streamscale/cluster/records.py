@@ -200,6 +200,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     reason: str = ""
     bounds: Bounds = {}  # committed with placement; the job record can be ahead of them or behind
     shares: Shares = {}  # of placement
+    has_empty_subtasks: bool = False  # the assignment is an interim one
     metrics: JobMetrics | None = None
     state_bytes: dict[str, int] = {}  # by forward group; known even while the job does not run
     # By forward group, while the job awaits a placement: the sizes of select_large_key_groups.

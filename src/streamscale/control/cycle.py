@@ -201,7 +201,8 @@ class Cycle:
     def build_actions(self) -> Iterator[PlacementAction]:
         for name, (move, (weighted, *later_steps)) in self.accepted.items():
             job = move.job
-            if weighted != job.current or move.rebalance_groups or move.cause == "manual":
+            is_changed = weighted != job.current or job.view.has_empty_subtasks
+            if is_changed or move.rebalance_groups or move.cause == "manual":
                 loads = {group: each.subtask_slots * job.target_utilization for group, each in move.demand.items()}
                 node_ids = get_node_ids(weighted.placement) | get_node_ids(job.current.placement)
                 speeds = {key: self.ledger.speeds[key] for key in sorted(self.ledger.speeds.keys() & node_ids)}

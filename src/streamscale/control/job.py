@@ -64,6 +64,7 @@ class ManagedJob:
         self.moved_at_s = -math.inf
         self.pending_since_s = math.inf  # since when its moves have been waiting for nodes
         self.later_steps: list[WeightedPlacement] = []  # of a move in steps that has begun
+        self._resumed_generation = 0  # the latest whose empty subtasks a step was to fill
         self.has_lost_node = False  # since the last move
         self._transfer_slowdown = 1.0
         self._expected_transfer_s = self._earlier_steps_s = 0.0
@@ -189,6 +190,10 @@ class ManagedJob:
             self.demand = self._estimate_demand()
         has_new_memory = view.worker_memory_bytes not in (0, get_worker_memory_bytes(self.demand))
         self.demand = self._apply_worker_memory(self.demand)
+        is_interrupted = view.has_empty_subtasks and view.placement and not (view.pending_placement or self.later_steps)
+        if is_interrupted and view.generation != self._resumed_generation:
+            self._resumed_generation = view.generation
+            self.later_steps = [WeightedPlacement(view.placement or {}, view.shares)]
         if all(getattr(view, name) == getattr(previous, name) for name in ("placement", "shares", "pending_placement")):
             return has_new_memory
         self.is_decision_current = False

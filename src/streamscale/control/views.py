@@ -53,6 +53,7 @@ class JobView(msgspec.Struct, frozen=True):
     initial_demand: JobDemand | None = None
     state_bytes: dict[str, int] = {}  # by forward group, as last committed
     shares: Shares = {}  # of placement
+    has_empty_subtasks: bool = False  # a scale-up has added them, and has not moved their state
     pending_shares: Shares = {}  # of pending_placement
     version: int = 0  # of the job's code
     worker_memory_bytes: int = 0  # see JobSummary

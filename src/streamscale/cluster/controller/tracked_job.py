@@ -240,6 +240,7 @@ class TrackedJob:
             settings=self.record.settings,
             placement=placement or requested,
             # The loop takes a request for failed if it ends without a change of generation.
+            has_empty_subtasks=summary.has_empty_subtasks,
             generation=self.request.expected_generation if self.request else summary.generation,
             pending_placement=requested if placement else None,
             is_running=state in ("running", "rescaling") and placement is not None,

@@ -6,6 +6,7 @@ from streamscale.checkpoint.manifest import RescaleRecord
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.recovery.retries import RetryPolicy
+from streamscale.cluster.coordinator.rescaling.interim import is_interim_assignment
 from streamscale.cluster.coordinator.rescaling.requests import DISK_ERROR_PREFIX
 from streamscale.cluster.coordinator.rescaling.start_assignment import get_large_key_group_bytes
 from streamscale.cluster.coordinator.states import State, WithAttempt, WithRescale
@@ -40,6 +41,7 @@ def build_summary(
         generation=assignment.generation,
         placement=assignment.placement,
         shares=assignment.shares,
+        has_empty_subtasks=is_interim_assignment(assignment),
         reason=reason,
         bounds=committed.deployment.bounds,
         metrics=context.measurements.merge_metrics(context.attempt, assignment.generation, now_s),

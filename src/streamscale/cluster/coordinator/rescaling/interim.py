@@ -7,8 +7,8 @@ from collections.abc import Mapping
 
 from streamscale.graph.assignment import Assignment
 
-# With less state in each subtask, a prefetch is about as fast as another switch.
-MIN_SUBTASK_BYTES = 16 << 20
+# If no added subtask gets this much state, the prefetch takes about as long as the additional switch would delay it.
+MIN_SUBTASK_BYTES = 128 << 20
 
 
 def plan_interim_assignment(
@@ -22,8 +22,16 @@ def plan_interim_assignment(
         if not 0 <= added_count <= len(added):
             return None
         placement[group] = (*slots, *added[:added_count])
-        has_large_state |= added_count > 0 and state_bytes.get(group, 0) >= MIN_SUBTASK_BYTES * len(placement[group])
+        for slot in added[:added_count]:
+            has_large_state |= bool(
+                state_bytes.get(group, 0) * target.get_owned_mask(group, slot).mean() >= MIN_SUBTASK_BYTES
+            )
     if not has_large_state:
         return None
     shares = {group: each for group, each in current.shares.items() if placement[group] == current.placement[group]}
     return Assignment(target.generation, placement, current.owners, shares, current.node_speeds)
+
+
+def is_interim_assignment(assignment: Assignment) -> bool:
+    groups = assignment.placement.items()
+    return any(len(slots) > 1 and assignment.get_owners(group).max() < len(slots) - 1 for group, slots in groups)

@@ -161,7 +161,6 @@ class Rescale:
         self._old_reservations = compute_reservations(deployment.assignment, deployment.loads)
         record = msgspec.structs.replace(self.record, generation=self._interim_generation)
         self._attempt.commit_switch(deployment, record, now_s)
-        self._size_report_epoch = self._attempt.request_load_report()
 
     def describe_disk_error(self) -> str:
         """Return an empty string unless a running job's state has outgrown the target since the reservation."""
