@@ -31,9 +31,10 @@ RECORD = JobRecord("job", GRAPH, ProgramRef(""), "shard")
 IDLE_TIMEOUT_S = 30
 
 
-def run_schedule(build_report, duration_s=60, record=RECORD, busy_slots=0.01, job_count=100):
+def run_schedule(build_report, duration_s=60, record=RECORD, busy_slots=0.01, job_count=100, checkpoint_times_s=None):
     """Return the start times of the epochs and of the polls. build_report(now_s) gives an epoch's EpochDone."""
     schedule, epoch_times_s, poll_times_s, now_s = LongEpochSchedule(), [], [], 0.0
+    checkpoint_times_s = [] if checkpoint_times_s is None else checkpoint_times_s
     while now_s < duration_s:
         schedule.update_period(record, busy_slots, job_count, is_steady=True)
         if schedule.can_poll(now_s, is_settled=True):
@@ -41,10 +42,11 @@ def run_schedule(build_report, duration_s=60, record=RECORD, busy_slots=0.01, jo
             assert schedule.finish_poll(SourcesPolled(0, schedule.start_poll(0, now_s).poll_number)) == now_s
         else:
             epoch_times_s.append(now_s)
-            schedule.start_epoch(now_s)
+            is_checkpoint = schedule.start_epoch(now_s, is_checkpoint_due=True)
+            checkpoint_times_s += [now_s] * is_checkpoint
             report = build_report(now_s)
             input_ms = min([each.latest_ms for each in report.source_times.values()], default=0)
-            start = StartEpoch(0, 0, 0, True, {"timed": EpochWatermark(input_ms=input_ms)})
+            start = StartEpoch(0, 0, 0, is_checkpoint, {"timed": EpochWatermark(input_ms=input_ms)})
             schedule.record_epoch(OpenEpoch(start, now_s, 0.0, set(), None), report, record)
         now_s = max(now_s + 0.01, schedule.get_next_start_s(math.floor(now_s) + 1.0, is_settled=True))
     return epoch_times_s, poll_times_s
@@ -99,7 +101,7 @@ def test_idle_job_is_polled(record):
 @pytest.mark.parametrize("due_s", [8.5, 21, 22.9, 47.01])
 def test_timer_fires_within_one_period(has_input, due_s):
     """Event time follows the clock. An epoch fires what the previous one has reported as due."""
-    reported_s, fired_at_s = [-1.0], []
+    reported_s, fired_at_s, checkpoint_times_s = [-1.0], [], []
 
     def build_report(now_s):
         report = EpochDone(0, 0, total_records_read=5 * has_input)
@@ -112,7 +114,10 @@ def test_timer_fires_within_one_period(has_input, due_s):
         reported_s.append(now_s)
         return report
 
-    _, poll_times_s = run_schedule(build_report)
+    _, poll_times_s = run_schedule(build_report, checkpoint_times_s=checkpoint_times_s)
+    assert fired_at_s[0] in checkpoint_times_s
+    if has_input:
+        assert all(2.9 < gap_s < 3.1 for gap_s in list_gaps_s(checkpoint_times_s))
     assert due_s <= fired_at_s[0] <= due_s + 3.02
     assert bool(poll_times_s) != has_input
 
@@ -124,6 +129,14 @@ def test_processing_timer_ends_the_polls(due_s):
 
     epoch_times_s, poll_times_s = run_schedule(build_report)
     assert poll_times_s and any(due_s <= time_s <= due_s + 3.02 for time_s in epoch_times_s)
+
+
+def test_checkpoint_follows_at_once_if_no_result_has_become_due():
+    times = {"events": SourceTime(IDLE_TIMEOUT_S, latest_ms=5000)}
+    ranges, checkpoint_times_s = {"timed": [DueRange(6000, 6000, 1)]}, []
+    report = EpochDone(0, 0, total_records_read=5, source_times=times, due_ranges=ranges)
+    run_schedule(lambda _: report, checkpoint_times_s=checkpoint_times_s)
+    assert set(list_gaps_s(checkpoint_times_s)) == {3}
 
 
 def test_held_back_timer_prevents_polls_until_the_idle_timeout_has_passed():
@@ -141,7 +154,7 @@ def test_unanswered_poll_is_followed_by_an_epoch():
     assert schedule.finish_poll(SourcesPolled(0, poll.poll_number - 1)) is None
     assert schedule.get_next_start_s(1.0, is_settled=True) == 6.0
     assert not schedule.can_poll(6.0, is_settled=True)
-    schedule.start_epoch(6.0)
+    schedule.start_epoch(6.0, is_checkpoint_due=True)
     assert schedule.finish_poll(SourcesPolled(0, poll.poll_number)) is None
 
 

@@ -340,9 +340,8 @@ class Attempt:
         suspended_limits = dict.fromkeys(self.epochs.watermarks.get_suspended_sources(), 1)
         record_limits = context.pacer.get_record_limits(epoch) | suspended_limits
         undurable_count = self.epochs.processed_epoch - self.durable_epoch
-        is_checkpoint = context.pacer.start_epoch(now_s, undurable_count) or self._needs_checkpoint()
-        is_checkpoint |= self.long_epochs.needs_checkpoint
-        self.long_epochs.start_epoch(now_s)
+        is_checkpoint = context.pacer.start_epoch(now_s, undurable_count)
+        is_checkpoint = self.long_epochs.start_epoch(now_s, is_checkpoint) or self._needs_checkpoint()
         if self._publications.needs_empty_checkpoint:
             record_limits, self._publications.needs_empty_checkpoint = dict.fromkeys(record_limits, 0), False
         previous_slots, handover_since_epoch = self.slots, 0

@@ -36,9 +36,11 @@ class LongEpochSchedule:
         self._poll_started_at_s: float | None = None  # while a reply is outstanding
         self._poll_count = 0
         self._has_polled_input = False
+        self._is_checkpoint_deferred = False  # from the latest epoch to its follow-up
         self._follow_up_count = 0  # the epochs since the last tick that only fire results
         # From the latest epoch's report, until the next epoch starts.
         self._needs_follow_up = False
+        self._results_expected_at_s = math.inf  # if event time follows the clock
         self._unread_since_s = math.inf
         self._may_poll_until_s = -math.inf
         self._input_at_s = math.inf  # the start of the latest epoch with input, or of the first
@@ -60,13 +62,14 @@ class LongEpochSchedule:
         return self.period_s if self._lengthens_epochs else 0.0
 
     @property
-    def needs_checkpoint(self) -> bool:
-        """Whether the next epoch must be one, although it starts before the pacer would."""
-        return self._has_polled_input or (self._needs_follow_up and self._lengthens_epochs and self.period_s > 1)
+    def _needs_checkpoint(self) -> bool:
+        """Whether the next epoch starts at once, and is a checkpoint."""
+        may_follow_up = self.spacing_s > 1 or self._is_checkpoint_deferred
+        return self._has_polled_input or (self._needs_follow_up and may_follow_up)
 
     def get_next_start_s(self, paced_start_s: float, is_settled: bool) -> float:
         """Return when the next epoch or poll starts. is_settled is whether all work is committed and published."""
-        if self.needs_checkpoint:
+        if self._needs_checkpoint:
             return -math.inf
         if not self.period_s:
             return paced_start_s
@@ -95,11 +98,16 @@ class LongEpochSchedule:
         self._has_polled_input = reply.needs_epoch
         return None if reply.needs_epoch else started_at_s
 
-    def start_epoch(self, now_s: float) -> None:
+    def start_epoch(self, now_s: float, is_checkpoint_due: bool) -> bool:
+        """Return whether the epoch is a checkpoint. One that will probably need a follow-up leaves that to it."""
+        is_forced = self._needs_checkpoint
+        self._is_checkpoint_deferred = self.spacing_s > 1 and not is_forced and now_s >= self._results_expected_at_s
         self._follow_up_count = self._follow_up_count + 1 if self._needs_follow_up else 0
         self._started_at_s, self._poll_started_at_s = now_s, None
         self._has_polled_input = self._needs_follow_up = False
-        self._unread_since_s, self._may_poll_until_s = math.inf, -math.inf
+        self._unread_since_s = self._results_expected_at_s = math.inf
+        self._may_poll_until_s = -math.inf
+        return is_forced or (is_checkpoint_due and not self._is_checkpoint_deferred)
 
     def record_epoch(self, epoch: OpenEpoch, total: EpochDone, record: JobRecord) -> None:
         """Learn from the latest epoch that was started."""
@@ -120,6 +128,9 @@ class LongEpochSchedule:
             self._needs_follow_up = due_ms <= latest_ms
         elif self._follow_up_count == 1 and not has_fired:
             self._needs_follow_up = any(due_ms <= (each.active_ms or each.latest_ms) for each in times)
+        self._needs_follow_up |= self._is_checkpoint_deferred
+        if epoch.started_at_s - self._input_at_s < MAX_PERIOD_S:
+            self._results_expected_at_s = epoch.started_at_s + (due_ms - latest_ms) / 1000
         has_changes = has_input or has_fired or total.segments or total.outputs or total.partition_states
         if epoch.start.is_checkpoint and not has_changes and total.unread_since_s is None and due_ms > latest_ms:
             due_in_s = (due_ms - latest_ms) / 1000 - MAX_PERIOD_S if follows_clock else math.inf
