@@ -79,7 +79,7 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     is_withdrawn: bool = False  # a more urgent rescale is needed; aborts this one unless its switch has begun
     # Increases with each request of the job, which identifies one that a restored metadata store repeats. 0 is unknown.
     request_number: int = 0
-    allow_cpu_overcommit: bool = False  # agents grant the reservations even if they lack free slots
+    is_required: bool = msgspec.field(default=False, name="allow_cpu_overcommit")  # see SetWorkers
     may_restart: bool = False  # the job was stalled or failing; unless it has recovered, it restarts on placement
     is_drain: bool = False  # a stall aborts its reserve phase, so that the next request has may_restart
 

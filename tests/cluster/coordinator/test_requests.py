@@ -22,8 +22,8 @@ def test_request_that_a_restored_record_repeats_gets_no_second_outcome(cluster):
     assert (cluster.summary.last_rescale.rescale_id, second.outcome) == (second.rescale_id, "completed")
 
 
-@pytest.mark.parametrize("allow_cpu_overcommit", [False, True])
-def test_agents_are_told_whether_a_request_may_overcommit_them(cluster, allow_cpu_overcommit):
+@pytest.mark.parametrize("is_required", [False, True])
+def test_agents_are_told_whether_a_request_is_required(cluster, is_required):
     with mock.patch.object(WorkerSet, "start_workers", autospec=True, side_effect=WorkerSet.start_workers) as start:
-        cluster.run_rescale(LARGER_PLACEMENT, allow_cpu_overcommit=allow_cpu_overcommit)
-    assert start.call_args.args[-1] == allow_cpu_overcommit
+        cluster.run_rescale(LARGER_PLACEMENT, is_required=is_required)
+    assert start.call_args.args[-1] == is_required

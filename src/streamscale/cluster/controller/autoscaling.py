@@ -263,7 +263,7 @@ class AutoscalingDriver:
             requested_at_s=now_s,
             request_number=job.last_request_number + 1,
             new_bounds=job.changed_bounds if satisfies_bounds(job.graph, parallelism) else {},
-            allow_cpu_overcommit=action.is_required,
+            is_required=action.is_required,
             may_restart=self.loop.jobs[job.name].view.is_failing,
             is_drain=action.is_drain,
         )

@@ -104,7 +104,7 @@ class Rescale:
         self._context = context
         self._attempt = attempt
         # On a full cluster, the controller starts a job on fewer slots than it reserves.
-        self._is_required = request.allow_cpu_overcommit or not self.record.old_parallelism
+        self._is_required = request.is_required or not self.record.old_parallelism
         self._size_report_epoch = attempt.request_load_report() if attempt else 0
         if attempt and mode == "live":
             attempt.shifts.prepare_rescale(target)
