@@ -31,3 +31,15 @@ For a job without such operators the coordinator tracks no idle partitions, and 
 | Log a watermark for every sink | Exact also for lagging partitions. It needs idle timeouts in jobs that have no use for them, and commits from idle jobs. Not built |
 
 These were decided by reasoning, not measured.
+
+## Results
+
+The first job numbers 500 events/s by key. Two readers, with 4 ms per record, start at one subtask and are autoscaled; one run of 220 s on five shared cores. The file reader now measures its traffic,
+because a partition that is added to a running job counts as arrivals. Before that it was late for 103 s of such a run.
+
+| Reader | Subtasks | Over 5 s | Highest freshness after 60 s | Median and highest delay from the first job's input, after 60 s | Windows closed |
+| --- | --- | --- | --- | --- | --- |
+| `JobSource` | 1, 5, and 3 from 20 s on | 10 s | 2.9 s | 1.5 s; 2.9 s | 21,152 |
+| Files | 1, 4, 3, 2, 3, and 4 from 40 s on | 35 s | 4.0 s | 1.8 s; 3.6 s | 18,669 |
+
+Both had all 109,986 records in order, and no late one. The first job's freshness was at most 1.8 s after 60 s. Each file is still a partition, which holds windows for the idle timeout.

@@ -37,6 +37,7 @@ Measured with 2.17 against Kafka 4.3.2, and checked in its source.
 - After a refused batch and an abort, the same producer failed with `OUT_OF_ORDER_SEQUENCE_NUMBER`. So no producer is used after any failure.
 - It does not split a batch that is too large for the topic, so `batch.size` follows the topic's `max.message.bytes`.
 - It lacks KIP-890's new epoch for each transaction, so a delayed copy of a repeated commit request could end the next transaction. A producer that reports a connection error during a commit is replaced. No test provokes this.
+- The Python binding leaks any exception during whose handling it raises another. Its traceback kept each fenced producer alive, with four threads. The sink drops those tracebacks.
 - A refused login reaches only `error_cb`, while the request times out.
 - Without a connection or a known leader, `init_transactions` and a consumer's assignment each wait for a 0.5 s timer. A metadata request before each cut a new worker's first part from 1.2 s to 0.3 s.
 - `produce` costs 1.5 µs of CPU per message. `produce_batch` costs 1.8 µs, and has no headers.

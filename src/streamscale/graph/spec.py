@@ -74,6 +74,10 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
         match = re.match(r"window of (\d+) ms", self.state_signature)
         return int(match[1]) if match else 0
 
+    def get_output_watermark_ms(self, complete_time_ms: int) -> int:
+        """The results of a window have the time before its end, so that time is complete only once it has closed."""
+        return complete_time_ms - ((size_ms := self.window_size_ms) > 0 and (complete_time_ms + 1) % size_ms == 0)
+
     @property
     def is_stateful(self) -> bool:
         return self.kind in ("keyed", "window")

@@ -57,6 +57,15 @@ def test_source_needs_only_to_read_its_topic(kafka):
     assert wait_for_success(read_records) == [{"index": 0}]
 
 
+def test_source_verifies_a_position_without_an_acl_for_its_group(kafka):
+    topic = kafka.create_topic()
+    kafka.produce_values(topic, [{"index": 0}])
+    allow_operations(kafka, "topic", topic, "read")
+    fetcher = wait_for_success(lambda: KafkaSource(kafka.secure_servers, topic, config=kafka.secure_config)._fetcher)
+    with fetcher._open_probe_consumer() as consumer:
+        assert fetcher._load_message(consumer, 0, 0).offset() == 0
+
+
 def test_sink_names_each_missing_permission(kafka):
     topic = kafka.create_topic()
     cursors, config = f"{topic}-streamscale-cursors", kafka.secure_config | {"transactional.id": "team", "log_level": 0}

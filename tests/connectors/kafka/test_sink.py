@@ -1,5 +1,6 @@
 """The Kafka sink against a real broker. Each KafkaSink object stands for a worker."""
 
+import gc
 import json
 import random
 import time
@@ -139,6 +140,18 @@ def test_keys_that_change_workers_in_every_epoch_stay_in_order(kafka, seed):
         epochs = [int(message.value()) for message in messages if message.key() == str(key).encode()]
         assert epochs == sorted([*range(1, 11)] * 3)
     assert len(list_transactional_ids(kafka, topic)) == 3
+
+
+def test_fenced_and_replaced_producers_are_released(kafka):
+    def count_writers():
+        gc.collect()
+        return sum(type(each) is TransactionalWriter for each in gc.get_objects())
+
+    topic, earlier_count = kafka.create_topic(), count_writers()
+    workers = [create_sink(kafka, topic) for _ in range(2)]
+    for epoch in range(1, 7):
+        workers[epoch % 2].publish(build_part(epoch, [epoch], part_index=epoch // 5))
+    assert count_writers() <= earlier_count + 2
 
 
 def test_cursors_of_another_job_or_term_hide_nothing(kafka):

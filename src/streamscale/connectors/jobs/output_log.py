@@ -24,8 +24,10 @@ from streamscale.storage.base import ObjectStore, StoreError
 
 POLL_INTERVAL_S = 0.4
 MAX_CHECKPOINT_COUNT = 4096  # that are held in memory. Those of a longer backlog are listed later
-_REPLY_TIMEOUT_S = 0.05
-_MAX_POLL_AGE_S = 2.0
+_MAX_WAIT_S = 0.3
+_MAX_WAIT_FRACTION = 0.15  # of the time
+_MAX_POLL_AGE_S = 1.0
+_NO_REPLY = "the checkpoint store has not replied"
 
 _get_epoch, _get_end = attrgetter("epoch"), attrgetter("end")
 
@@ -73,8 +75,8 @@ class OutputLog:
         self._after_sequence = after_sequence
         self._executor = ThreadPoolExecutor(1, "job-source")
         self._poll: Future[float | None] | None = None
-        self._poll_due_s = 0.0
-        self._problem = "the checkpoint store has not replied"
+        self._polled_at_s = 0.0
+        self._problem = _NO_REPLY
         self._discarded_count = 0  # of the records before checkpoints
         # The thread's own state, and its results.
         self._reader: CommitReader | None = None
@@ -87,20 +89,14 @@ class OutputLog:
 
     def poll_checkpoints(self) -> None:
         """Raise what CommitReader raises, except for a failure of the store."""
-        has_room = len(self.checkpoints) <= MAX_CHECKPOINT_COUNT // 2
-        if self._poll is None and has_room and time.monotonic() >= self._poll_due_s:
-            self._poll_due_s = time.monotonic() + POLL_INTERVAL_S
+        self._finish_poll()
+        interval_s = time.monotonic() - self._polled_at_s
+        if self._poll is None and interval_s >= POLL_INTERVAL_S and len(self.checkpoints) <= MAX_CHECKPOINT_COUNT // 2:
+            self._polled_at_s += interval_s
             self._poll = self._executor.submit(self._fetch_checkpoints, MAX_CHECKPOINT_COUNT - len(self.checkpoints))
-            wait([self._poll], _REPLY_TIMEOUT_S)
-        poll = self._poll if self._poll and self._poll.done() else None
-        self.checkpoints += [self._fetched.popleft() for _ in range(len(self._fetched))]
-        if poll:
-            self._poll = None
-            try:
-                self.complete_at_s = poll.result() or self.complete_at_s
-                self._problem = "the checkpoint store has not replied"
-            except StoreError as error:
-                self._problem = f"the checkpoint store fails: {get_error_message(error)}"
+            # A later reply is used only by the next call, which is far off in a job with long epochs.
+            wait([self._poll], min(_MAX_WAIT_S, interval_s * _MAX_WAIT_FRACTION))
+            self._finish_poll()
 
     def describe_problem(self) -> str:
         """Return why the job may have committed more than checkpoints has, or an empty string."""
@@ -145,6 +141,16 @@ class OutputLog:
 
     def is_expired(self, epoch: int) -> bool:
         return self._reader is not None and epoch <= self._reader.load_expiry_mark().epoch
+
+    def _finish_poll(self) -> None:
+        poll = self._poll if self._poll and self._poll.done() else None
+        self.checkpoints += [self._fetched.popleft() for _ in range(len(self._fetched))]
+        if poll:
+            self._poll = None
+            try:
+                self.complete_at_s, self._problem = poll.result() or self.complete_at_s, _NO_REPLY
+            except StoreError as error:
+                self._problem = f"the checkpoint store fails: {get_error_message(error)}"
 
     def _fetch_checkpoints(self, max_count: int) -> float | None:
         """Return the time at which the log had no further checkpoint, unless max_count were found first."""

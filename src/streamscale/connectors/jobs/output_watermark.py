@@ -30,9 +30,7 @@ def find_output_watermark(graph: JobGraph, sink: str, watermarks: Watermarks) ->
         if operator.name not in pending:
             continue
         if operator.name in watermarks:
-            time_ms, size_ms = watermarks[operator.name].complete_time_ms, operator.window_size_ms
-            # The results of a window have the time before its end, so that time is complete only once it has closed.
-            times_ms.append(time_ms - (size_ms > 0 and (time_ms + 1) % size_ms == 0))
+            times_ms.append(operator.get_output_watermark_ms(watermarks[operator.name].complete_time_ms))
         else:
             pending.update(edge.upstream for edge in operator.inputs)
             is_complete &= bool(operator.inputs)

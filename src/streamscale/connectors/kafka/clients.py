@@ -31,6 +31,7 @@ class ClientErrors:
             error = exception.args[0]
             with suppress(KafkaException):  # A fatal error is raised again.
                 client.poll(0)
+            drop_traceback(exception)
             cause = self.latest_error if self.latest_error and error.code() in _UNANSWERED_CODES else error
             raise ConnectionError(f"cannot {action}: {describe_kafka_error(cause)}") from exception
 
@@ -39,6 +40,11 @@ class ClientErrors:
             self.latest_error = error
         if self._user_callback:
             self._user_callback(error)
+
+
+def drop_traceback(exception: KafkaException) -> None:
+    """confluent_kafka leaks an exception during whose handling it raises. Its frames would keep a client's threads."""
+    exception.__traceback__ = None
 
 
 def describe_kafka_error(error: KafkaError) -> str:

@@ -216,8 +216,8 @@ class TopicFetcher:
         for message in self._consumer.consume(1000, _POLL_TIMEOUT_S):
             error, offset, number = message.error(), message.offset(), message.partition()
             if error is not None and error.code() not in (KafkaError._PARTITION_EOF, *_POSITION_ERROR_CODES):
-                if error.code() == KafkaError.GROUP_AUTHORIZATION_FAILED:
-                    continue  # The client looks for the coordinator of a group that is not used.
+                if _is_group_error(error):
+                    continue
                 raise ConnectionError(f"cannot fetch from Kafka topic {self._topic!r}: {describe_kafka_error(error)}")
             if (buffer := self._buffers.get(number)) is None or number in lost_numbers:
                 continue
@@ -311,9 +311,16 @@ class TopicFetcher:
         return None if message.error() else message
 
 
+def _is_group_error(error: Any) -> bool:
+    """The client looks for the coordinator of its group, which is not used and needs no ACL."""
+    return error is not None and error.code() == KafkaError.GROUP_AUTHORIZATION_FAILED
+
+
 def _poll_reply(consumer: Any, position: TopicPartition, accepted_codes: Iterable[int] = ()) -> Any:
     """Return a message, the end of the partition, or an error with one of accepted_codes."""
-    message = consumer.poll(REQUEST_TIMEOUT_S)
+    message, deadline_s = consumer.poll(REQUEST_TIMEOUT_S), time.monotonic() + REQUEST_TIMEOUT_S
+    while message is not None and _is_group_error(message.error()):
+        message = consumer.poll(max(0, deadline_s - time.monotonic()))
     if message is None or (
         (error := message.error()) and error.code() not in (KafkaError._PARTITION_EOF, *accepted_codes)
     ):

@@ -3,6 +3,7 @@
 import dataclasses
 import time
 from collections.abc import Mapping
+from contextlib import suppress
 from itertools import islice
 from typing import Any
 
@@ -43,11 +44,11 @@ class SinkSession:
         return part.epoch <= self._epochs.get(CursorKey(part.term_id, part.part_index), 0)
 
     def write_part(self, part: OutputPart, messages: Messages) -> None:
-        try:
+        # Another worker can have repeated an earlier part of this index, or have published this one.
+        with suppress(FencedError):
             self._write_unless_published(part, messages)
-        except FencedError:
-            # Another worker has repeated an earlier part of this index, or has published this one.
-            self._write_unless_published(part, messages)
+            return
+        self._write_unless_published(part, messages)
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:
         self._get_limits()

@@ -8,7 +8,7 @@ from typing import Any
 
 from confluent_kafka import KafkaError, KafkaException, Producer
 
-from streamscale.connectors.kafka.clients import REQUEST_TIMEOUT_S, ClientErrors, query_topic
+from streamscale.connectors.kafka.clients import REQUEST_TIMEOUT_S, ClientErrors, drop_traceback, query_topic
 from streamscale.connectors.kafka.cursor_topic import CURSOR_PARTITION
 from streamscale.connectors.kafka.messages import Messages, TopicLimits
 
@@ -110,6 +110,7 @@ class TransactionalWriter:
             try:
                 yield
             except KafkaException as exception:
+                drop_traceback(exception)
                 if (error := exception.args[0]).code() == KafkaError._FENCED:
                     raise FencedError(f"another producer has taken the ID {self.transactional_id!r}") from None
                 if error.code() in _REJECTION_CODES:
@@ -122,7 +123,8 @@ class TransactionalWriter:
         self._producer.begin_transaction()
         try:
             yield
-        except KafkaException:
+        except KafkaException as exception:
+            drop_traceback(exception)
             self._raise_transaction_error()
             raise
         finally:

@@ -293,9 +293,7 @@ class WatermarkTracker:
         if origin not in self._schedules:
             return self._latest[origin].time_ms
         time_ms = self._schedules[origin].watermark.complete_time_ms
-        # The results of a window have the time before its end, so that time is complete only once it has closed.
-        size_ms = self._graph.operators_by_name[origin].window_size_ms
-        return time_ms - (size_ms > 0 and (time_ms + 1) % size_ms == 0)
+        return self._graph.operators_by_name[origin].get_output_watermark_ms(time_ms)
 
     def _is_idle(self, origin: str, operator: str) -> bool:
         return self._upstream_sources[origin].issubset(self._idle_sources.get(operator, ()))
