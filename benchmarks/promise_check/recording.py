@@ -153,5 +153,5 @@ def decode_records(recording, name):
 
 def get_event_outputs(recording):
     """Return, by job, the output that has one record per event."""
-    suffixes = ("count-output", "user-output", "join-output")
+    suffixes = ("count-output", "user-output", "join-output", "lookup-output")
     return {name.split("/")[0]: output for name, output in recording.outputs.items() if name.endswith(suffixes)}

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 import msgspec
 
+from benchmarks.promise_check.catalog_checks import check_catalog
 from benchmarks.promise_check.control_checks import CONTROL_CHECKS, list_rescales
 from benchmarks.promise_check.freshness_checks import check_reported_freshness
 from benchmarks.promise_check.ledger_checks import LEDGER_CHECKS
@@ -28,7 +29,14 @@ TIMING_PROMISES = (
 def find_violations(recording):
     """Return the descriptions of all violations, by promise."""
     violations = defaultdict(list)
-    for check in (*OUTPUT_CHECKS, *LEDGER_CHECKS, *CONTROL_CHECKS, *TIMING_CHECKS, check_reported_freshness):
+    for check in (
+        *OUTPUT_CHECKS,
+        *LEDGER_CHECKS,
+        check_catalog,
+        *CONTROL_CHECKS,
+        *TIMING_CHECKS,
+        check_reported_freshness,
+    ):
         for promise, description in check(recording):
             violations[promise].append(description)
     return dict(violations)

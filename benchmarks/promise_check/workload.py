@@ -79,6 +79,18 @@ JOBS = {
         groups=(("events",), ("balances", "balance-output"), ("prices",), ("join", "join-output")),
         sinks=("balance-output", "join-output", DEAD_LETTERS),
     ),
+    "catalog": JobDefinition(
+        "catalog.py",
+        groups=(
+            ("events",),
+            ("visits",),
+            ("histories", "lookup-output"),
+            ("buffers", "buffer-output"),
+            ("windows", "window-output"),
+            ("windows-combine",),
+        ),
+        sinks=("lookup-output", "buffer-output", "window-output"),
+    ),
     # Its slow subtask would be busy for 1.1 s per second at the steady rate.
     "relay": JobDefinition(
         "relay.py", groups=(("events", "lookups"), ("users", "user-output")), sinks=("user-output",), busy_slots=1.1
