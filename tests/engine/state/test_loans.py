@@ -31,3 +31,19 @@ def test_key_group_that_is_borrowed_again_survives_a_disk_that_fills_up(cluster,
     monkeypatch.setattr(store, "_MIN_RETAINING_FREE_RATIO", math.inf)
     cluster.run_checkpoint(range(50))
     cluster.verify_state()
+
+
+def test_copy_from_a_lender_omits_rows_that_are_older_than_the_prefetched_ones(cluster):
+    owners, borrowers = np.where(cluster.owners == 0, 2, cluster.owners), np.full(KEY_GROUP_COUNT, NO_BORROWER)
+    for key_group in (0, 3):
+        cluster.run_checkpoint(range(100), payload_bytes=80)
+        borrowers[key_group] = 1
+        cluster.shift_key_groups(borrowers)
+    cluster.run_checkpoint(range(100), delete_fraction=1)
+    cluster.wait_for_prefetch(epoch := cluster.prefetch(owners))
+    for _ in range(2):
+        cluster.run_checkpoint(range(90, 110))
+        cluster.wait_for_prefetch(epoch := cluster.prefetch_from_owners(owners, epoch))
+    cluster.shift_key_groups(np.full(KEY_GROUP_COUNT, NO_BORROWER))
+    cluster.switch_owners(owners, epoch)
+    cluster.verify_state()

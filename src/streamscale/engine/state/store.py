@@ -181,7 +181,10 @@ class StateStore(StateAccess):
         """Return the changes to moved after the checkpoint at since_epoch, those of uncommitted epochs included."""
         self._steps.finish_restore()
         epoch, purged_epochs = self._undo_log.checkpoint_epoch, self._writer.planner.purged_epochs
-        has_gap, lent_epochs = moved & (self._export_gap_epochs < since_epoch), self._loans.lent_epochs[moved]
+        has_gap = moved & (self._export_gap_epochs < since_epoch)
+        # A gap waits for the loan's return, since the rows here can be older than those that the receiver has.
+        moved = moved & ~(has_gap & (self._loans.lent_epochs > 0))
+        has_gap, lent_epochs = has_gap & moved, self._loans.lent_epochs[moved]
         exports = plan_handover_exports(self._table, moved & ~has_gap, since_epoch, epoch, purged_epochs)
         if has_gap.any():
             gap_epoch = int(self._export_gap_epochs[has_gap].min())
