@@ -1,5 +1,7 @@
 """Records what `streamscale read`, the API, PostgreSQL and the file sink's directory return over time."""
 
+import os
+import statistics
 import subprocess
 import sys
 import threading
@@ -82,7 +84,9 @@ class Observer:
             self._recording.liveness_failures.append(f"no output within 60 s of a restore from {commands}")
 
     def sample_jobs(self):
-        self._recording.load_samples.append((time.time(), psutil.cpu_percent() / 100))
+        percentages = psutil.cpu_percent(percpu=True)
+        load = statistics.mean(percentages[core] for core in os.sched_getaffinity(0)) / 100
+        self._recording.load_samples.append((time.time(), load))
         with suppress(ClusterUnavailableError, InvalidInputError):  # no job exists after a loss of the metadata
             for job in JOBS:
                 requested_at_s, detail = time.time(), self._client.get_job(job)

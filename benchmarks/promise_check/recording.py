@@ -132,7 +132,7 @@ class Recording(msgspec.Struct):
     table_losses: list[TableLoss] = []
     liveness_failures: list[str] = []
     restores: list[Restore] = []
-    load_samples: list[tuple[float, float]] = []  # (time, the machine's CPU utilization since the previous sample)
+    load_samples: list[tuple[float, float]] = []  # (time, the usable cores' utilization since the previous sample)
 
 
 def is_abandoned(recording, time_s):
