@@ -82,6 +82,16 @@ def build_recording():
             for index, (price, expiry_count) in enumerate([(None, 0), (1, 0), (None, 1), (None, 2), (3, 2), (None, 3)])
         ],
         "ledger/dead-letters": [{"record": "malformed"}, {"record": {"id": 0}}],
+        "relay/user-output": users,
+        "catalog/lookup-output": [
+            {"key": 7, "id": index, "previous_id": index - 1 if index > 1 else None, "sampled_id": index}
+            for index in range(6)
+        ],
+        "catalog/buffer-output": [{"key": 7, "id": index} for index in range(6)],
+        "catalog/window-output": [
+            {"key": 7, "end_ms": 3000, "ids": [0, 1, 2]},
+            {"key": 7, "end_ms": 6000, "ids": [3, 4, 5]},
+        ],
         "small-0/count-output": build_count_records(events),
         "small-1/count-output": build_count_records(events),
     }
@@ -101,6 +111,7 @@ def build_recording():
         commits=build_rescale_commits("autoscaled", 3),
         file_checksums={"part.jsonl": {1}},
         file_records=users,
+        topic_records=[*users],
         table_rows=items,
         upserted_rows=[{**items[-1]}],
         table_snapshots=[{7: (3, 3, 3)}, {7: (6, 6, 6)}],
@@ -200,7 +211,14 @@ def lose_table_rows(recording, snapshot_count):
     recording.table_snapshots.append({7: (3, 3, 3)})
 
 
+def repeat_message_after_restore(recording, index):
+    """Only event 0 precedes the restore."""
+    restore_backup(recording, 0.7)
+    recording.topic_records.append(recording.topic_records[index])
+
+
 PERMITTED_MUTATIONS = [
+    lambda recording: repeat_message_after_restore(recording, 0),
     lambda recording: fire_timer_before_record(recording, 3000),
     lambda recording: lose_table_rows(recording, 2),
     abort_rescale,
@@ -219,6 +237,16 @@ MUTATIONS = [
     ("P1 lost", lambda recording: get_lines(recording, "dead-letters").pop()),
     ("P1 lost", lambda recording: recording.outputs["small-0/count-output"].followed.pop()),
     ("P1 duplicated", lambda recording: recording.file_records.append(recording.file_records[-1])),
+    ("P1 lost", lambda recording: recording.topic_records.pop()),
+    ("P2 order", lambda recording: recording.topic_records.reverse()),
+    ("P1 duplicated", lambda recording: recording.topic_records.append(recording.topic_records[0])),
+    ("P1 duplicated", lambda recording: repeat_message_after_restore(recording, 1)),
+    ("P1 lost", lambda recording: recording.outputs["catalog/buffer-output"].followed.pop()),
+    ("P1 wrong", lambda recording: recording.outputs["catalog/window-output"].followed[0]["record"]["ids"].pop()),
+    (
+        "P1 wrong",
+        lambda recording: recording.outputs["catalog/lookup-output"].followed[3]["record"].update(previous_id=1),
+    ),
     ("P1 duplicated", lambda recording: recording.table_rows.append(recording.table_rows[-1])),
     ("P1 duplicated", lambda recording: get_record(recording, "timer-output", 1)["ids"].append(5)),
     ("P1 wrong", lambda recording: get_record(recording, "user-output", 3).update(digest=0)),
