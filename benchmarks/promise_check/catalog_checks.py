@@ -3,7 +3,7 @@
 from collections import defaultdict, deque
 from operator import attrgetter
 
-from benchmarks.promise_check.output_checks import check_event_records, check_exactly_once
+from benchmarks.promise_check.output_checks import check_event_records, check_exactly_once, list_members
 from benchmarks.promise_check.recording import decode_records
 
 # As in jobs/catalog.py.
@@ -41,6 +41,7 @@ def check_catalog(recording):
         decode_records(recording, f"catalog/{name}-output") for name in ("lookup", "buffer", "window")
     )
     yield from check_event_records("lookups", lookups, compute_lookup_records(events), events)
-    yield from check_event_records("buffers", buffered, [{"key": each.item, "id": each.id} for each in events], events)
+    members = [{"key": each.item, "id": each.id} for each in events]
+    yield from check_event_records("buffers", list_members(buffered), members, events)
     results = [(each["key"], each["end_ms"], *each["ids"]) for each in windows]
     yield from check_exactly_once("combined windows", results, list_windows(events))

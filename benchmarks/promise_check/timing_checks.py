@@ -77,6 +77,8 @@ def measure_latencies(recording):
     def get_due_time(record):
         if "id" in record:
             return recording.appended_at_s[record["id"]]
+        if "due_ms" in record:  # a processing timer
+            return record["due_ms"] / 1000
         closing_id = bisect_left(watermarks_ms, record["end_ms"], hi=len(watermarks_ms) - 1)
         return recording.appended_at_s[max(closing_id, record["ids"][0])]
 

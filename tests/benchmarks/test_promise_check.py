@@ -87,7 +87,7 @@ def build_recording():
             {"key": 7, "id": index, "previous_id": index - 1 if index > 1 else None, "sampled_id": index}
             for index in range(6)
         ],
-        "catalog/buffer-output": [{"key": 7, "id": index} for index in range(6)],
+        "catalog/buffer-output": [{"key": 7, "due_ms": 900, "ids": [*range(6)]}],
         "catalog/window-output": [
             {"key": 7, "end_ms": 3000, "ids": [0, 1, 2]},
             {"key": 7, "end_ms": 6000, "ids": [3, 4, 5]},

@@ -29,7 +29,7 @@ def buffer_event(event, context):
 
 
 def flush_buffer(context):
-    yield from ({"key": context.key, "id": event_id} for event_id in context.state)
+    yield {"key": context.key, "due_ms": context.processing_time_ms, "ids": context.state[:]}
     context.state = None
 
 

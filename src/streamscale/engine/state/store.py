@@ -189,7 +189,7 @@ class StateStore(StateAccess):
         if has_gap.any():
             gap_epoch = int(self._export_gap_epochs[has_gap].min())
             exports += plan_handover_exports(self._table, has_gap, gap_epoch, epoch, purged_epochs)
-        self._export_gap_epochs[moved] = np.where(lent_epochs > 0, lent_epochs, _NEVER)
+        self._export_gap_epochs[moved] = np.where(lent_epochs > 0, lent_epochs.clip(min=since_epoch), _NEVER)
         drafts = (draft for export in exports for draft in copy_rows(self._table, export))
         readers = self._table.create_value_readers()
         return [encode_segment(self._operator, self._layout, draft, readers)[1] for draft in drafts]
