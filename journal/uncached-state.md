@@ -37,3 +37,18 @@ node downloaded through it. Nodes with their own disks do not share that queue: 
 For 2 TB on 750 machines, a machine holds 2.7 GB, which fits in its page cache. Beyond memory the limits (calculated) are
 one disk read per record whose key is not cached, and state bytes over download bandwidth after a loss: 13 GB at 150 MB/s
 is 87 s, during which a worker fetches at most 64 values per 30 ms.
+
+## Rows that are not in memory
+
+Values were already requested together, but rows and index slots were read through page faults, one after the other, with read-ahead. Their mappings are now marked random. For 10 s after a gather
+has read from the disk, each gather first requests all of its pages; a scan always requests its next chunk.
+
+Measured once on a busy machine, with 5 million keys of 100 bytes, and all files evicted before each batch of 500 records, in µs per record:
+
+| | Cached | Values evicted | Rows too |
+| --- | --- | --- | --- |
+| 90de64f5 | 15 | 22 | 311 |
+| The same with `MADV_RANDOM` alone | | | 241 |
+| With requests | 11 | 19 | 46 to 68 |
+
+With 10 million keys, an earlier measurement of 90de64f5 had 1,300 to 1,600 µs.

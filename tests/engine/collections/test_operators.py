@@ -18,22 +18,10 @@ from tests.engine.collections.operations import Entry, change_list, change_map
 from tests.engine.operators.test_keyed_state import run_checkpoint
 from tests.engine.operators.test_operators import define_job
 from tests.engine.worker.test_shifts import RandomShifts
+from tests.support.worker_state import count_state_bytes, upgrade_job
 from tests.support.workers import ListSource, WorkerFailedError
 
 CASES = {"map": (MapState[int, Entry], dict, change_map), "list": (ListState[Entry], list, change_list)}
-
-
-def count_state_bytes(harness):
-    return sum(
-        each.get_key_group_bytes().sum() for _, worker in harness.workers.values() for each in worker.stores.values()
-    )
-
-
-def upgrade_job(harness, build_job):
-    for slot in list(harness.workers):
-        harness.kill_worker(slot)
-    harness.build_job = build_job
-    harness.deploy(harness.assignment)
 
 
 def change_state(change, may_fail, seed, context):

@@ -15,11 +15,11 @@ from streamscale.errors import InvalidInputError
 from streamscale.graph.watermark import Watermark
 from streamscale.protocol.worker import EpochWatermark
 from streamscale.submission.key_signatures import build_job_graph
-from tests.engine.collections.test_operators import upgrade_job
 from tests.engine.operators.test_keyed_state import run_checkpoint
 from tests.engine.operators.test_operators import define_job
 from tests.engine.worker.test_replay import FINAL_TIME_MS, TrafficSource
 from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.worker_state import upgrade_job
 from tests.support.workers import ListSource, WorkerFailedError
 
 
