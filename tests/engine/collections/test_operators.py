@@ -94,19 +94,17 @@ def test_change_to_a_large_collection_reads_and_uploads_a_few_pages(start_worker
     assert len(reads) == 9 and harness.output["output"] == {"a": [50_000] * 10}
 
 
-@pytest.mark.usefixtures("small_pages")
 def test_slow_reads_of_small_collections_are_batched(start_workers, monkeypatch):
     def read_ends(number, context):
         if number:
             context.state.extend(range(number))
-        yield context.state[0], context.state[24]
+        yield context.state[0], context.state[-70]
 
-    events = [(key, 0, number) for number in (40, 0) for key in range(20)]
+    events = [(key, 0, number) for number in (3000, 0) for key in range(20)]
     harness = start_workers(define_job(events, lambda s: s.process("state", read_ends, state=ListState[int])), 1)
     run_checkpoint(harness, 20)
     read_bytes, row_counts = StateAccess.read_bytes, []
     monkeypatch.setattr(StateAccess, "has_slow_reads", lambda _: True)
-    monkeypatch.setattr("streamscale.engine.collections.pages.MAX_CACHED_BYTES", 1 << 20)
     monkeypatch.setattr(StateAccess, "read_value", None)
     monkeypatch.setattr(StateAccess, "read_bytes", lambda *each: row_counts.append(len(each[2])) or read_bytes(*each))
     run_checkpoint(harness, 20)

@@ -49,6 +49,15 @@ def test_tree_equals_a_sorted_dictionary_and_frees_all_pages(seed):
     assert max_height >= 3 and (expected, pages._pages, tree.header.root) == ({}, {}, tree_module.EMPTY_PAGE)
 
 
+@pytest.mark.usefixtures("small_pages")
+def test_run_is_inserted_across_the_bounds_of_leaves():
+    tree, subkeys = PageTree(KeyHeader(), PageCache(), 0), [b"%03d" % each for each in range(200)]
+    tree.insert_run(subkeys, subkeys)
+    tree.delete_range(subkeys[50], subkeys[150])
+    tree.insert_run(subkeys[50:150], subkeys[50:150])
+    assert list(map(tree.get_value, subkeys)) == subkeys == [subkey for subkey, _ in tree.iterate_entries(b"0", b"9")]
+
+
 @pytest.mark.parametrize(("order", "min_page_bytes"), [("ascending", 3400), ("descending", 2000), ("random", 2400)])
 def test_pages_stay_large_while_a_tree_grows_and_shrinks(order, min_page_bytes):
     tree, subkeys = PageTree(KeyHeader(), pages := PageCache(), 0), [b"%08d" % each for each in range(20_000)]

@@ -108,7 +108,7 @@ class Collection(ABC):
         """Return whether position is new."""
 
     def _read_element(self, position: Any, content: bytes) -> Any:
-        if position in self._decoded:
+        if self._decoded and position in self._decoded:
             return self._decoded[position][0]
         if self._type.ttl_ms:
             content = content[_TIME_BYTES:]

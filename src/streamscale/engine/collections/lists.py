@@ -5,6 +5,7 @@ The last elements are in KeyHeader.tail, and the first ones leave the tree in ru
 
 import operator
 from collections.abc import Iterable, MutableSequence
+from itertools import accumulate
 from typing import Any, TypeVar, overload
 
 from streamscale.engine.collections.elements import Collection, decode_time_ms
@@ -13,7 +14,9 @@ from streamscale.records.encoding import encode_value
 
 Element = TypeVar("Element")
 
-MAX_TAIL_BYTES, _MAX_TAIL_COUNT = 1024, 32
+MAX_TAIL_BYTES = 1024  # at the end of a call
+_KEPT_TAIL_FRACTION = 1 / 4  # when it is exceeded, since functions often read the last elements
+_MAX_CALL_TAIL_COUNT = 1024
 # Deleted elements stay in the tree up to this number, and up to a fraction of the list's length.
 _MAX_DELETED_COUNT, _MAX_DELETED_FRACTION = 64, 1 / 4
 
@@ -78,7 +81,8 @@ class ListState(Collection, MutableSequence[Element]):
             self._keep_decoded(header.first_index + header.length, value, None)
         header.tail.append(content)
         header.length += 1
-        self._limit_tail()
+        if len(header.tail) > _MAX_CALL_TAIL_COUNT or len(content) > MAX_TAIL_BYTES:
+            self._store_tail(len(header.tail))
 
     def insert(self, index: int, value: Element) -> None:
         self[index:index] = [value]
@@ -98,6 +102,12 @@ class ListState(Collection, MutableSequence[Element]):
         elements = list(elements)
         self.clear()
         self.extend(elements)
+
+    def store_elements(self) -> None:
+        super().store_elements()
+        if len(tail := self._header.tail) + len(b"".join(tail)) > MAX_TAIL_BYTES:
+            sizes = accumulate(len(content) + 1 for content in reversed(tail))
+            self._store_tail(sum(size > _KEPT_TAIL_FRACTION * MAX_TAIL_BYTES for size in sizes))
 
     def expire_elements(self, limit_ms: int) -> None:
         header, count = self._header, 0
@@ -119,7 +129,8 @@ class ListState(Collection, MutableSequence[Element]):
         header = self._header
         if (tail_index := position - header.first_index - header.length) >= -len(header.tail):
             header.tail[tail_index] = content
-            self._limit_tail()
+            if len(content) > MAX_TAIL_BYTES:
+                self._store_tail(len(header.tail) + tail_index + 1)
         else:
             self._tree.put_value(_encode_position(position), content)
         return False
@@ -130,15 +141,12 @@ class ListState(Collection, MutableSequence[Element]):
             raise IndexError("list index out of range")
         return header.first_index + int(index) % header.length
 
-    def _limit_tail(self) -> None:
-        if len(tail := self._header.tail) > _MAX_TAIL_COUNT or len(b"".join(tail)) > MAX_TAIL_BYTES:
-            self._store_tail(len(tail) - len(tail) // 4)
-
     def _store_tail(self, count: int) -> None:
         """Move the first count elements of the tail to the tree."""
         header = self._header
-        for position, content in enumerate(header.tail[:count], header.first_index + header.length - len(header.tail)):
-            self._tree.put_value(_encode_position(position), content)
+        if count:
+            start = header.first_index + header.length - len(header.tail)
+            self._tree.insert_run(list(map(_encode_position, range(start, start + count))), header.tail[:count])
         del header.tail[:count]
 
     def _purge_deleted(self) -> None:

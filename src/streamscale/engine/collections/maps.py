@@ -13,6 +13,7 @@ from streamscale.engine.collections.subkeys import (
     decode_integer,
     encode_integer,
 )
+from streamscale.records.encoding import encode_value
 
 MapKey = TypeVar("MapKey")
 MapValue = TypeVar("MapValue")
@@ -34,12 +35,18 @@ class MapState(Collection, MutableMapping[MapKey, MapValue]):
         value: MapValue = self._read_element(subkey, content)
         return value
 
+    def get(self, key: MapKey, default: Any = None) -> Any:
+        subkey = ELEMENT_PREFIX + self._type.encode_key(key)
+        return default if (content := self._tree.get_value(subkey)) is None else self._read_element(subkey, content)
+
     def __contains__(self, key: object) -> bool:
         return self._tree.get_value(ELEMENT_PREFIX + self._type.encode_key(key)) is not None
 
     def __setitem__(self, key: MapKey, value: MapValue) -> None:
         subkey = ELEMENT_PREFIX + self._type.encode_key(key)
-        if (is_new := self._write_element(subkey, value)) is None and self._tree.get_value(subkey) is None:
+        if type(value) is self._type.scalar_type and not self._decoded:
+            is_new: bool | None = self._tree.put_value(subkey, encode_value(value))
+        elif (is_new := self._write_element(subkey, value)) is None and self._tree.get_value(subkey) is None:
             # The placeholder gives the key its position until the value is stored.
             is_new = self._tree.put_value(subkey, encode_time_ms(self.time_ms) if self._type.ttl_ms else b"")
             if self._type.ttl_ms:

@@ -19,6 +19,7 @@ _APPEND_SPLIT_FRACTION = 7 / 8  # for a page that has grown at its end
 _MIN_SPLIT_CHILD_COUNT = 4  # With fewer, long subkeys could add levels forever.
 _SEPARATOR = EMPTY_PAGE = _ABOVE_ALL = b"\xff"
 _ESCAPE_CODE, _SEPARATOR_CODE = 0xFE, 0xFF
+_NO_ENTRY = b"", b"", 0, 0
 
 
 class KeyHeader(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -45,6 +46,7 @@ class PageTree:
     __slots__ = (
         "_base_address",
         "_committed_page_id",
+        "_entry",
         "_freed_ids",
         "_high",
         "_leaf",
@@ -66,25 +68,49 @@ class PageTree:
         # The leaf of the latest access, which holds the subkeys from _low to below _high.
         self._low = self._high = self._leaf = b""
         self._leaf_id = 0
+        # The latest entry that was read or written: its subkey, its leaf, and the bounds of its value there.
+        self._entry = _NO_ENTRY
 
     def get_value(self, subkey: bytes) -> bytes | None:
-        page, probe = self._find_leaf(subkey), b"\xff%b\0" % subkey
-        if (start := page.find(probe)) < 0:
-            return None
-        value = page[start + len(probe) : page.find(_SEPARATOR_CODE, start + 1)]
+        page = self._find_leaf(subkey) if self.header.height else self.header.root
+        entry_subkey, entry_page, start, end = self._entry
+        if entry_page is not page or entry_subkey != subkey:
+            if (start := page.find(b"\xff%b\0" % subkey)) < 0:
+                return None
+            start += len(subkey) + 2
+            self._entry = subkey, page, start, (end := page.find(_SEPARATOR_CODE, start))
+        value = page[start:end]
         return _unescape_value(value) if _ESCAPE_CODE in value else value
 
     def put_value(self, subkey: bytes, value: bytes) -> bool:
         """Return whether subkey is new."""
-        page, probe = self._find_leaf(subkey), b"\xff%b\0" % subkey
-        if is_new := (start := page.find(probe)) < 0:
-            start = end = _find_position(page, probe)
-        else:
-            end = page.find(_SEPARATOR_CODE, start + 1)
+        page = self._find_leaf(subkey) if self.header.height else self.header.root
+        entry_subkey, entry_page, start, end = self._entry
         if _ESCAPE_CODE in value or _SEPARATOR_CODE in value:
-            value = value.replace(b"\xfe", b"\xfe\0").replace(b"\xff", b"\xfe\1")
-        self._replace_leaf(subkey, page, b"".join((page[:start], probe, value, page[end:])))
-        return is_new
+            value = _escape_value(value)
+        head = b""
+        if entry_page is not page or entry_subkey != subkey:
+            if (start := page.find(probe := b"\xff%b\0" % subkey)) < 0:
+                head = probe
+                start = end = _find_position(page, probe)
+            else:
+                end = page.find(_SEPARATOR_CODE, start := start + len(probe))
+        if head or page[start:end] != value:
+            changed = b"".join((page[:start], head, value, page[end:]))
+            self._entry = subkey, changed, start + len(head), start + len(head) + len(value)
+            self._replace_leaf(subkey, page, changed)
+        return bool(head)
+
+    def insert_run(self, subkeys: list[bytes], values: list[bytes]) -> None:
+        """Add ascending subkeys, between which the tree has none."""
+        page = self._find_leaf(subkeys[0])
+        if self.header.height and subkeys[-1] >= self._high:
+            for subkey, value in zip(subkeys, values, strict=True):
+                self.put_value(subkey, value)
+            return
+        start = _find_position(page, b"\xff%b\0" % subkeys[0])
+        entries = [b"\xff%b\0%b" % entry for entry in zip(subkeys, map(_escape_value, values), strict=True)]
+        self._replace_leaf(subkeys[-1], page, b"".join((page[:start], *entries, page[start:])))
 
     def delete_value(self, subkey: bytes) -> bool:
         """Return whether subkey was present."""
@@ -169,15 +195,16 @@ class PageTree:
         return page
 
     def _replace_leaf(self, subkey: bytes, previous: bytes, page: bytes) -> None:
-        if page == previous:
-            return
         if self.header.height:
             self._leaf = page
             self._write_page(self._leaf_id, previous, page)
         else:
             self.header.root = page
-        has_become_small = len(page) < _MIN_PAGE_FRACTION * MAX_PAGE_BYTES <= len(previous) or page == EMPTY_PAGE
-        if len(page) > MAX_PAGE_BYTES or has_become_small:
+        has_shrunk = len(page) < len(previous) and self.header.height
+        is_newly_small = has_shrunk and (
+            len(page) < _MIN_PAGE_FRACTION * MAX_PAGE_BYTES <= len(previous) or page == EMPTY_PAGE
+        )
+        if is_newly_small or len(page) > MAX_PAGE_BYTES:
             self.delete_range(subkey, subkey)  # The range is empty, so this only splits or merges pages.
 
     def _rewrite_node(self, page: bytes, height: int, low: bytes, high: bytes, floor: bytes, ceiling: bytes) -> bytes:
@@ -288,6 +315,10 @@ def _join_entries(entries: list[bytes]) -> bytes:
 def _parse_child(entry: bytes) -> tuple[bytes, int]:
     subkey, _, page_id = entry.partition(b"\0")
     return subkey, int(page_id, 16)
+
+
+def _escape_value(value: bytes) -> bytes:
+    return value.replace(b"\xfe", b"\xfe\0").replace(b"\xff", b"\xfe\1")
 
 
 def _unescape_value(value: bytes) -> bytes:
