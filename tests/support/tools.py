@@ -16,7 +16,7 @@ ATTEMPT_COUNT = 3
 RETRY_DELAY_S = 20
 TOOLS_DIRECTORY = Path(__file__).resolve().parents[2] / ".tools"
 CONDA_DIRECTORY = TOOLS_DIRECTORY / "conda"
-# Program -> the package that provides it.
+# Program -> the packages that provide it.
 CONDA_PACKAGES = {
     "etcd": "etcd",
     "etcdctl": "etcd",
@@ -25,7 +25,7 @@ CONDA_PACKAGES = {
     "helm": "kubernetes-helm",
     "initdb": "postgresql",
     "javac": "openjdk=17",
-    "mvn": "maven",
+    "mvn": "maven openjdk=17",  # Its Java is on PATH too, so Flink must support it.
 }
 APT_PACKAGES = {"chromium": "chromium", "promtool": "prometheus"}
 if os.geteuid() == 0 and shutil.which("apt-get"):
@@ -55,11 +55,11 @@ async def install_conda_package(package, prefix):
     shutil.rmtree(prefix, ignore_errors=True)  # A failed download leaves a partial environment.
     if shutil.which("micromamba"):
         options = ["--yes", "--quiet", "--override-channels", "--channel", "conda-forge"]
-        subprocess.run(["micromamba", "create", *options, "--prefix", prefix, package], check=True)
+        subprocess.run(["micromamba", "create", *options, "--prefix", prefix, *package.split()], check=True)
         return
     import rattler
 
-    records = await rattler.solve(["conda-forge"], [package], virtual_packages=rattler.VirtualPackage.detect())
+    records = await rattler.solve(["conda-forge"], package.split(), virtual_packages=rattler.VirtualPackage.detect())
     await rattler.install(records, prefix, show_progress=False)
 
 
