@@ -14,6 +14,15 @@ spec:
     metadata:
       labels: {{- include "streamscale.labels" $context | nindent 8 }}
     spec:
+      # As a spread constraint, this would disable the one below on machines without a zone.
+      affinity:
+        podAntiAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: topology.kubernetes.io/zone
+                labelSelector:
+                  matchLabels: {{- include "streamscale.labels" $context | nindent 20 }}
       topologySpreadConstraints:
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
