@@ -24,3 +24,15 @@ Output still pauses for the launch and one passage through the pipeline. The gai
 
 The spare pool assumed one loss per node and year. It now counts each node that disappears or must be drained without the controller having released it, with the old rate as one prior
 observation and as the minimum. Losses within one start-up time count once. The number of spares is logarithmic in the rate: 100 nodes that lose one every two hours hold one or two more.
+
+## Result
+
+36 jobs on 7 nodes at a stated utilization of 0.9, with three etcd members, MinIO at S3's latency, and machines that start in 60 s. Measured once each on 5 shared cores; all output was right.
+The earlier figures are from the same harness, with other notices, on busier cores, and without this release's changes to the controller, so they do not isolate this change.
+
+| Case | Time over the target in the worst job, at 90de64f5 | Now | Largest lag | Jobs that needed the last 5 s of a drain |
+| --- | --- | --- | --- | --- |
+| Two spot machines, with 30 s of notice | 23 s | 0 | 2.0 s | 1 |
+| A rolling restart of etcd, the controllers, the coordinators and four of the seven agents, with no spare machine | Over 100 s | 0 | 4.9 s | 5 |
+
+A coordinator's exit left the jobs up to 4.7 s behind: 0.7 s for the last checkpoints, 1 s for the takeover, and then the launch and the catch-up. A standby for every shard would shorten the takeover.
