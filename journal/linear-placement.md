@@ -22,14 +22,14 @@ once its nodes differed in speed (`speed_spread = 0.15`), or 5% of them were los
 | A time limit on the old search | Not built. It would return the placements that were refused, and make the simulator depend on its host |
 | Planning in another process | Not built. It protects the lease, but the late job still waits for its plan |
 | A linear program for shares and a min-cost flow for subtasks | Not built. Disks, memory and hot subtasks make it an integer program |
-| **Insert many subtasks at once, and improve in at most eight rounds** | Kept |
+| **Insert many subtasks at once, and improve in at most twelve rounds** | Kept |
 
 ## Design
 
 - **Insertion** (`scheduler/insertion.py`) takes the best worker of each node in one pass, so a group needs about as many passes as
   a node gets subtasks of it. If subtasks must share workers, those of the groups with the most slack are taken first.
 - **Rounds** (`levelling.py`) remove as many subtasks from the busiest workers as cover the excess, and insert them again. A round that
-  gains nothing is repeated with a quarter as many. The old swaps of two subtasks are gone; no test or scenario needed them.
+  gains nothing is repeated with a quarter as many. A round of one subtask also tries its best swap.
 - **Spreading** (`spreading.py`). Shifts move load only within a group, and all slots of a node slow down together. So a node gets at
   most its part of each group, rounded up. Insertion does that by itself unless few groups grow. Swaps then repair it.
 - **Pending moves** (`control/pending_moves.py`) are carried over for 5 s, and searched again before they are applied.
@@ -46,6 +46,9 @@ once its nodes differed in speed (`speed_spread = 0.15`), or 5% of them were los
 
 ## What failed
 
+- The first version had no swaps, and passed all tests. But workers that are nearly full take no further subtask: on recorded problems of
+  `deep-faults` the busiest worker was at 1.08 instead of 1.01, and `deep-day` used 5.5% more node time. More rounds changed nothing.
+  With swaps, the figures are 1.04 and 2.7%. On the problems of wider jobs, the new search is up to 1.5% better than the old one.
 - Swaps for spreading made saturated workers load whole subtasks, with 2% of their time. A late job is no longer spread at that price.
 - A scale-up of a packed job returned state to running workers in its first step, which then took 240 s and blocked the nodes that
   arrived meanwhile. Running workers now gain only in the last step, and a move on the ready nodes must end well before the requested ones are due.

@@ -36,7 +36,7 @@ _MAX_EXTENSION_COUNT = 4
 # The approximate CPU time of a search without its levellings, and of one levelling with the evaluation of its result.
 _SEARCH_S = 0.0005
 _SEARCH_S_PER_NODE = 0.5e-6
-_LEVELLING_S = 0.006
+_LEVELLING_S = 0.008
 _LEVELLING_S_PER_SUBTASK = 20e-6
 
 

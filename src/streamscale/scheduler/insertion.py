@@ -69,6 +69,27 @@ def select_workers(
     return np.asarray(workers[rank_within_keys(model.nodes[workers]) == 0][:max_count])
 
 
+def select_swap(model: JobModel, subtasks: Subtasks, shares: Floats, source: int, level: float) -> int | None:
+    """Return the subtask whose exchange with source lowers their workers' loads the most, or None.
+
+    Only the work that the rest of a group cannot take below level counts.
+    """
+    (groups, workers, _), table = subtasks, model.build_table(subtasks)
+    group, worker, speeds = groups[source], workers[source], model.speeds[workers]
+    work = model.group_loads[groups] * shares
+    slack = (np.maximum(level - table.sum_thread_loads(workers, work), 0) * model.speeds)[workers]
+    movable_work = (np.bincount(groups, slack)[groups] - slack) * model.is_divisible[groups]
+    fixed_work = np.maximum(work - movable_work, MIN_RELATIVE_SHARE * work)
+    loads, moved_work = table.sum_thread_loads(workers, fixed_work)[workers], fixed_work[source] - fixed_work
+    gains = loads[source] ** 8 + loads**8
+    gains -= (loads[source] - moved_work / speeds[source]) ** 8 + (loads + moved_work / speeds) ** 8
+    hot_work = model.get_hot_work(subtasks)
+    is_allowed = model.find_allowed_workers(subtasks, shares, group, shares[source])[workers] & (gains > 0)
+    is_allowed &= model.is_accepting[worker] & ~np.isin(groups, groups[workers == worker])
+    is_allowed &= hot_work + hot_work[source] == 0
+    return int(np.where(is_allowed, gains, -np.inf).argmax()) if is_allowed.any() else None
+
+
 def rank_within_keys(keys: Indexes) -> Indexes:
     """Return, for each element, how many earlier ones have the same key."""
     order = keys.argsort(kind="stable")

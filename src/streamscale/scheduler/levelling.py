@@ -15,7 +15,7 @@ from streamscale.scheduler.demand import (
     WeightedPlacement,
     divide_among_subtasks,
 )
-from streamscale.scheduler.insertion import rank_within_keys, select_workers
+from streamscale.scheduler.insertion import rank_within_keys, select_swap, select_workers
 from streamscale.scheduler.job_model import SMALL_STATE_BYTES, JobModel, Mask
 from streamscale.scheduler.layout import Floats, Indexes
 from streamscale.scheduler.receivers import MAX_SURVIVOR_GROWTH, count_receivers, select_receivers
@@ -24,9 +24,11 @@ from streamscale.scheduler.spreading import spread_groups
 
 # Sending and receiving as much state as the average worker has counts as this much excess load.
 _MOVED_STATE_PENALTY = 0.08
-_MAX_ROUND_COUNT = 8
-_MIN_RELATIVE_GAIN = 0.05  # a round that moves many subtasks for less is the last
-_MAX_FAILED_ROUND_COUNT = 3  # in a row
+_MAX_ROUND_COUNT = 12
+# A round that moves more subtasks than this is the last, unless it removes this fraction of the excess.
+_MAX_SMALL_BATCH_COUNT = 8
+_MIN_RELATIVE_GAIN = 0.05
+_MAX_FAILED_ROUND_COUNT = 4  # in a row
 
 
 class LevellingOptions(msgspec.Struct, frozen=True):
@@ -102,14 +104,18 @@ class _Leveller:
             sources = self._select_sources(best, is_tried)[:max_count]
             if not len(sources) or failure_count == _MAX_FAILED_ROUND_COUNT:
                 break
-            trial = self._move_subtasks(best.subtasks, sources)
             # The caller decides whether a larger overload is worth the transfer.
             penalty = _MOVED_STATE_PENALTY * (best.loads.max() <= self._options.max_load)
-            gain = trial and best.excess_cost - trial.excess_cost + penalty * (best.transfer_cost - trial.transfer_cost)
-            if trial and gain and gain > LOAD_TOLERANCE / 2 and self._fits_on_disks(trial):
-                if len(sources) > _MAX_ROUND_COUNT and gain < _MIN_RELATIVE_GAIN * best.excess_cost:
-                    return trial
-                best, failure_count = trial, 0
+            trials = [self._move_subtasks(best.subtasks, sources)]
+            if len(sources) == 1:
+                trials.append(self._swap_subtask(best, int(sources[0])))
+            results = [best, *filter(self._fits_on_disks, filter(None, trials))]
+            costs = [each.excess_cost + penalty * each.transfer_cost for each in results]
+            if (gain := costs[0] - min(costs)) > LOAD_TOLERANCE / 2:
+                is_last = len(sources) > _MAX_SMALL_BATCH_COUNT and gain < _MIN_RELATIVE_GAIN * best.excess_cost
+                best, failure_count = results[costs.index(min(costs))], 0
+                if is_last:
+                    break
             else:
                 is_tried[best.subtasks.groups[sources], best.subtasks.workers[sources]] = len(sources) == 1
                 max_count, failure_count = max(1, len(sources) // 4), failure_count + 1
@@ -152,6 +158,15 @@ class _Leveller:
             weight = float(subtasks.weights[members].mean()) if self._model.is_recovery else 1.0
             moved = self._insert_subtasks(moved, group, len(members), weight, subtasks.workers[members])
         return self._solve_shares(moved) if len(moved.groups) == len(subtasks.groups) else None
+
+    def _swap_subtask(self, solution: _Solution, source: int) -> _Solution | None:
+        """Workers that are nearly full take no further subtask, but may take a larger one."""
+        subtasks, level = solution.subtasks, (self._options.limit + float(solution.loads.max())) / 2
+        if (other := select_swap(self._model, subtasks, solution.shares, source, level)) is None:
+            return None
+        workers = subtasks.workers.copy()
+        workers[[source, other]] = workers[[other, source]]
+        return self._solve_shares(subtasks._replace(workers=workers))
 
     def _spread_groups(self, best: _Solution) -> _Solution:
         """The result may be as busy as shifts within a group can hide, but no busier."""
