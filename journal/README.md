@@ -99,6 +99,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Ordering window and timer results among other records](time-merge.md)
 - [Only the watermark fires a timer](timer-watermarks.md)
 - [The CPU time of a tiny job](tiny-jobs.md)
+- [A fleet of small jobs](long-epochs.md)
 - [One model of a transfer](transfer-model.md)
 - [The CPU time of a transfer](transfer-pacing.md)
 - [Frames and authentication](transport.md)

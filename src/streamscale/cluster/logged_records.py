@@ -89,7 +89,7 @@ def recover_record(store: ObjectStore, new_record: JobRecord, search: ShardSearc
     jobs = {shard: load_logged_job(store, replace(new_record, shard=shard)).committed for shard in shards}
     jobs = {shard: job for shard, job in jobs.items() if job.attempt or job.definition}
     if not jobs:
-        return replace(new_record, job_id=derive_job_id(store, new_record.name))
+        return replace(new_record, job_id=derive_job_id(store, new_record.name)) if new_record.shard else new_record
     shard, job = max(jobs.items(), key=lambda item: item[1].checkpoint_time_s or 0.0)
     if job.definition is None:
         # Format version 1 logged no records, so only the names of the operators can be checked.

@@ -10,7 +10,7 @@ _POLL_INTERVAL_S = 0.01
 
 
 class StartPacer:
-    """A start takes as much CPU time as a small job does in a minute, and a node can receive hundreds at once."""
+    """A start takes as much CPU time as 30 s of a small job, and a node can receive hundreds at once."""
 
     def __init__(self, is_busy: Callable[[], bool]) -> None:
         self._is_busy = is_busy
