@@ -23,6 +23,8 @@ The demand that was dropped: that a live run equals its replay beside a silent p
 - `sort_by_time` releases records in one order for all keys, so a new key after it is in order too.
 - Below a source without `time`, a window's results no longer fire timers; the watermark fires them after the epoch's records.
 - Each timer operator now costs one broadcast per reader and epoch. No wide job with timers was measured.
+  A replay of 1.5 million records with session timers, on 2 readers and 4 subtasks, took 10.9, 10.2 and 9.2 s before, and 10.2, 11.5 and 7.3 s after
+  (measured alternately, on 5 cores of a busy machine).
 
 ## Idle timeouts at the end of the input
 
