@@ -1,10 +1,17 @@
 """The controller's work follows the jobs that change, not the size of the fleet."""
 
+import asyncio
+import threading
 from unittest import mock
+
+from msgspec.structs import replace
 
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.checkpoint.layout import ShardObjects, ShardSearch
 from streamscale.checkpoint.log import ManifestLog
+from streamscale.cluster.api import HistoryEntry
+from streamscale.cluster.controller import request_outcomes
+from streamscale.cluster.controller.archive import Archive
 from streamscale.cluster.controller.tracked_job import TrackedJob
 from tests.cluster.controller.test_tracked_job import RECORD, receive_summary
 
@@ -29,3 +36,22 @@ def test_search_for_a_new_name_reads_each_shard_once(object_store):
     ) as read:
         assert [search.list_candidate_shards(name) for name in ("first", "second", "third")] == [[], [], []]
     assert read.call_count == 3
+
+
+async def test_log_is_not_read_for_outcomes_that_summaries_report_meanwhile(object_store):
+    archive, may_finish = Archive(object_store, 1), threading.Event()
+    entry = HistoryEntry(entry_id="id", time_s=1, action="start", reason="", outcome="requested")
+    records = [replace(RECORD, name=f"job-{index}") for index in range(50)]
+    for record in records:
+        archive.add_entry(record.name, entry)
+    with mock.patch.object(request_outcomes, "_read_rescales", side_effect=lambda *_: may_finish.wait() and {}) as read:
+        tasks = asyncio.gather(
+            *(request_outcomes.resolve_request(archive, object_store, each, entry) for each in records)
+        )
+        await asyncio.sleep(0)
+        for record in records[1:]:
+            archive.add_entry(record.name, replace(entry, outcome="committed"))
+        may_finish.set()
+        await tasks
+    assert read.call_count == 1
+    assert [archive.get_entry(each.name, "id").outcome for each in records] == ["aborted"] + ["committed"] * 49

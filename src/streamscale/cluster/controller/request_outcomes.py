@@ -1,6 +1,8 @@
 """Finds the outcome of a rescale request that ended without a summary that reports it. The manifest log decides."""
 
 import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import structlog
 from msgspec.structs import replace
@@ -17,6 +19,8 @@ from streamscale.cluster.records import JobRecord
 from streamscale.storage.base import ObjectStore, StoreError
 
 logger = structlog.get_logger()
+# A new leader can have thousands of open requests. Reading their logs at once would starve its event loop of the GIL.
+_executor = ThreadPoolExecutor(1, "request-outcomes")
 
 
 def list_open_requests(archive: Archive, job: str) -> list[HistoryEntry]:
@@ -28,7 +32,11 @@ def list_open_requests(archive: Archive, job: str) -> list[HistoryEntry]:
 
 async def resolve_request(archive: Archive, store: ObjectStore, record: JobRecord, entry: HistoryEntry) -> None:
     """Give entry its outcome. Its request must no longer be in the job record."""
-    rescale = (await _load_rescales(store, record, entry)).get(entry.entry_id)
+    history = archive.records[record.name].history
+    encoded = history.get(entry.entry_id)
+    # While the read waits for its turn, a summary reports most outcomes.
+    rescales = await _load_rescales(store, record, entry, lambda: history.get(entry.entry_id) == encoded)
+    rescale = rescales.get(entry.entry_id)
     if record.name not in archive.records or archive.get_entry(record.name, entry.entry_id) != entry:
         return
     if rescale is None:
@@ -49,10 +57,14 @@ async def restore_unsaved_entries(archive: Archive, store: ObjectStore, record: 
             archive.add_entry(record.name, describe_outcome(rescale, None))
 
 
-async def _load_rescales(store: ObjectStore, record: JobRecord, entry: HistoryEntry) -> dict[str, RescaleRecord]:
+async def _load_rescales(
+    store: ObjectStore, record: JobRecord, entry: HistoryEntry, is_needed: Callable[[], bool] = lambda: True
+) -> dict[str, RescaleRecord]:
     while True:
         try:
-            return await asyncio.to_thread(_read_rescales, store, record, entry)
+            return await asyncio.get_running_loop().run_in_executor(
+                _executor, lambda: _read_rescales(store, record, entry) if is_needed() else {}
+            )
         except (StoreError, StoredFormatError) as error:
             logger.warning("cannot read the outcome of a rescale", job=record.name, error=str(error))
             await asyncio.sleep(RETRY_INTERVAL_S)
