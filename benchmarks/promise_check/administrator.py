@@ -15,7 +15,16 @@ from streamscale.cluster.records import get_bounds
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
 from tests.support.cluster import submit_file
 
-JOB_WEIGHTS = {"pipeline": 8, "ledger": 5, "catalog": 5, "large": 3, "relay": 3, "small-0": 2, "small-1": 1}
+JOB_WEIGHTS = {
+    "pipeline": 8,
+    "ledger": 5,
+    "catalog": 5,
+    "large": 3,
+    "relay": 3,
+    "archive": 3,
+    "small-0": 2,
+    "small-1": 1,
+}
 REWIND_COMMAND = re.compile(r"`streamscale (repair-sink \S+ \S+ --rewind \S+)`")
 
 

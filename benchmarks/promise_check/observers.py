@@ -10,6 +10,7 @@ import zlib
 from collections import Counter
 from contextlib import contextmanager, suppress
 from functools import partial
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -120,6 +121,12 @@ class Observer:
 
     def query_snapshot(self):
         return {row[0]: row[1:] for row in run_sql(self._deployment.dsn, SNAPSHOT_QUERY)}
+
+    def read_rolled_files(self):
+        """Return whether they have a record of each event."""
+        paths = sorted(self._deployment.output_directory.glob("archive/digit=*/*.jsonl"))
+        self._recording.rolled_records = msgspec.json.Decoder().decode_lines(b"".join(map(Path.read_bytes, paths)))
+        return len({record["id"] for record in self._recording.rolled_records}) == len(self._recording.events)
 
     def read_final_state(self):
         recording, dsn = self._recording, self._deployment.dsn

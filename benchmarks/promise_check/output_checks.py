@@ -109,19 +109,25 @@ def check_keyed_outputs(recording):
         yield from check_values(name, records, compute_item_records(events, inputs))
 
 
-def check_relay(recording):
-    """Kafka cannot withdraw messages, so the output that a restore abandoned is written again."""
-    if "relay/user-output" not in recording.outputs:
-        return
-    events, users, seen_ids, records = recording.events, compute_user_records(recording.events), set(), []
-    yield from check_event_records("relay", decode_records(recording, "relay/user-output"), users, events)
+def check_irrevocable_output(recording, name, written_records):
+    """These sinks cannot withdraw user records, so they write those that a restore abandoned again."""
+    users, seen_ids, records = compute_user_records(recording.events), set(), []
     restored_at_s = max((restore.time_s for restore in recording.restores), default=0.0)
-    for record in recording.topic_records:
+    for record in written_records:
         is_repeated = record["id"] in seen_ids and record == users[record["id"]]
         if not (is_repeated and recording.appended_at_s[record["id"]] < restored_at_s):
             records.append(record)
         seen_ids.add(record["id"])
-    yield from check_event_records("Kafka sink", records, users, events)
+    yield from check_event_records(name, records, users, recording.events)
+
+
+def check_relay_and_archive(recording):
+    if "relay/user-output" in recording.outputs:
+        records, events = decode_records(recording, "relay/user-output"), recording.events
+        yield from check_event_records("relay", records, compute_user_records(events), events)
+        yield from check_irrevocable_output(recording, "Kafka sink", recording.topic_records)
+    if recording.rolled_records is not None:
+        yield from check_irrevocable_output(recording, "rolled files", recording.rolled_records)
 
 
 def list_members(results):
@@ -264,7 +270,7 @@ def check_tables(recording):
 
 OUTPUT_CHECKS = (
     check_keyed_outputs,
-    check_relay,
+    check_relay_and_archive,
     check_windows,
     check_timers,
     check_retention,

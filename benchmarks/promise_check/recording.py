@@ -128,6 +128,7 @@ class Recording(msgspec.Struct):
     # Per query: key -> (inserted rows, their highest count, the count of the upserted row).
     table_snapshots: list[dict[int, tuple[int, int, int]]] = []
     topic_records: list[dict[str, Any]] = []  # of the relay job's output topic, by partition and offset
+    rolled_records: list[dict[str, Any]] | None = None  # of the archive job, in the order of the file names
     shifts: list[ShiftEntry] = []
     table_losses: list[TableLoss] = []
     liveness_failures: list[str] = []

@@ -84,6 +84,7 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count, 
             if recording.liveness_failures:  # the run has failed; this keeps a backlog from also counting as lost
                 expect_condition(lambda: count_output_events() >= len(recording.events), "the output of all events")
             time.sleep(FINAL_OUTPUT_DELAY_S)
+            expect_condition(observer.read_rolled_files, "the last roll of the archive job")
             expect_condition(administrator.are_bounds_in_effect, "the last requested bounds to take effect")
         for process in cluster.controllers + cluster.coordinators:
             if not process.is_running():

@@ -95,6 +95,7 @@ JOBS = {
     "relay": JobDefinition(
         "relay.py", groups=(("events", "lookups"), ("users", "user-output")), sinks=("user-output",), busy_slots=1.1
     ),
+    "archive": JobDefinition("archive.py", groups=(("users",), ("files",)), sinks=()),
     "autoscaled": JobDefinition(is_autoscaled=True, busy_slots=1.2),
     # It has its own shard, and its state exceeds one node's disk.
     "large": JobDefinition(key_groups=4096, payload_bytes=10_500, parallelism=3),
