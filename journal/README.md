@@ -15,6 +15,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A policy that chooses its own headroom](chosen-headroom.md)
 - [The utilization follows from the cost of a lost node](chosen-utilization.md)
 - [Warm-ups counted as costs and as external limits](cold-caches.md)
+- [Checking state against its declared type](typed-checks.md)
 - [State that is stored per element](collections.md)
 - [Combining a window's records before the exchange](combined-windows.md)
 - [The control plane with thousands of jobs](control-plane-scale.md)
