@@ -55,6 +55,10 @@ Machines start in 60 s. "Least" is a fluid model in which three times the load i
 | Case | Release 0.5 | Now | Least |
 | --- | --- | --- | --- |
 | 36 jobs lose a zone of 3 nodes: the worst job | Over 190 s | 103 s; no move refused. It had 8 nodes, the earlier run 7 | 69 s |
+| A job on 12 nodes loses a zone | 158 s | 132 s | 66 s |
+| A store outage of 60 s under 36 jobs: the worst job | Over 185 s | 133 s | 88 s |
+| A fivefold step within 30 s | 112 s | 95 s. It had 4 nodes before the step | 49 s |
+| A cold start after 60 s, on at most 9 nodes: the worst job | Over 236 s | Over 235 s: a past shortage denies backlogs the free slots | 201 s |
 | A job on 12 nodes loses 6, 25 s apart | Over 199 s | 174 s | 39 s |
 
 ## What failed

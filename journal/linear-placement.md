@@ -40,9 +40,14 @@ once its nodes differed in speed (`speed_spread = 0.15`), or 5% of them were los
 | The longest cycle, in CPU seconds | Release 0.5 | Now |
 | --- | --- | --- |
 | The largest job loses 5% of its nodes, at a utilization of 0.75 | 1.2 | 0.4 |
-| The same at 0.88 | 16.5 | 0.5 to 1.1 |
-| The same on 172 nodes of 20 slots whose speeds differ | 8.4 | 0.7 |
+| The same at 0.88 | 16.5 | 0.4 |
+| The same on 172 nodes of 20 slots whose speeds differ | 8.4 | 1.0 |
 | A surge of 46 jobs in a full cluster | 1.3 | 0.3 |
+| A surge of 10,000 jobs on 2,000 nodes, of which 9,000 change in each cycle; measured before swaps were added | Not run | 1.1 |
+
+Faster plans did not make the largest job fresh at a high utilization. With a stated 0.88 it was 254 s late after that loss, and took all
+1,000 nodes. At 0.9 on 306 nodes of 8 slots, a loss of 4 took 581 nodes and was 294 s late, against 461 and 164 s with release 0.5, in one
+seed each. That job was short of capacity before the loss. The cause of the difference was not isolated.
 
 ## What failed
 
@@ -52,5 +57,7 @@ once its nodes differed in speed (`speed_spread = 0.15`), or 5% of them were los
 - Swaps for spreading made saturated workers load whole subtasks, with 2% of their time. A late job is no longer spread at that price.
 - A scale-up of a packed job returned state to running workers in its first step, which then took 240 s and blocked the nodes that
   arrived meanwhile. Running workers now gain only in the last step, and a move on the ready nodes must end well before the requested ones are due.
+- That limit at first rejected every move of the largest job, so 340 ready nodes idled until the last requested one had started. A scale-up
+  now gets a first step that fits the limit. The same for migrations gave a useless step every 5 s, so those must fit it whole.
 - Sources were first ranked by load alone. A subtask without work then won each round, and two hot subtasks stayed on one worker.
 - A carried-over move counted as a failed search and backed off, so its node was cancelled every 24 s.

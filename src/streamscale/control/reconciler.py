@@ -15,6 +15,8 @@ from streamscale.scheduler.steps import MAX_STEP_S, divide_long_steps, plan_step
 
 # A placement is expected to last as long as the previous one, or its cause, has lasted, within these bounds.
 LIFETIME_RANGE_S = (30.0, 1800.0)
+# A scale-up by this factor is applied even if it exceeds Move.max_duration_s: the job needs the nodes that are ready.
+_MIN_LARGE_GROWTH = 1.1
 
 
 def reconcile_moves(
@@ -97,6 +99,8 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     best_price = min(map(price_second, candidates))
     changes = candidates if is_required else [each for each in candidates if price_second(each) < current_price]
     best = min(changes or candidates, key=price_candidate) if len(candidates) > 1 else candidates[0]
+    if move.cause == "overload" and objective.estimate_move_s(current, best.weighted) > move.max_duration_s:
+        return None  # a first step that is short enough would bring almost no relief
     is_drain = move.cause == "drain" and (cycle.is_draining(job) or bool(move.evicted_slots))
     is_blocked = not job.can_rescale(cycle.now_s, is_drain) or (job.lacks_metrics and not is_required)
     steps, must_wait = [best.weighted], (is_blocked and move.cause != "start") or not cycle.is_ready(best.weighted)
@@ -104,10 +108,15 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     if current.placement and not (must_wait or job.view.restarts_to_rescale):
         # Each step of a scale-up delays the policy's next decision.
         if is_urgent and (move.cause != "policy" or objective.estimate_move_s(current, best.weighted) > MAX_STEP_S):
-            steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count)
+            steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count, move.max_duration_s)
         if compute_peak_worker_load(current, job.demand, ledger.speeds) > job.overload_limit:
-            steps = divide_long_steps(objective, current, steps, job.view.graph.key_group_count)
-    if (duration_s := objective.estimate_move_s(current, steps[0])) > move.max_duration_s:
+            # The job may have caught up by the later steps, so they are not sized for saturated workers.
+            steps = divide_long_steps(objective._replace(is_late=False), current, steps, job.view.graph.key_group_count)
+    duration_s, growth = (
+        objective.estimate_move_s(current, steps[0]),
+        get_total_slots(move.demand) / max(get_total_slots(job.demand), 1.0),
+    )
+    if duration_s > move.max_duration_s and growth < _MIN_LARGE_GROWTH:
         return None
     cycle.add_move(PlacedMove(move, steps), must_wait)
     if is_required:

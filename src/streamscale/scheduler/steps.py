@@ -1,6 +1,7 @@
 """Divides a long move into rescales, of which the first brings relief soon."""
 
 import itertools
+import math
 
 import numpy as np
 
@@ -17,12 +18,17 @@ _MIN_DIVIDED_STEP_S = 90.0
 
 
 def plan_steps(
-    objective: Objective, current: WeightedPlacement, target: WeightedPlacement, key_group_count: int
+    objective: Objective,
+    current: WeightedPlacement,
+    target: WeightedPlacement,
+    key_group_count: int,
+    max_first_s: float = math.inf,
 ) -> list[WeightedPlacement]:
     """Return the rescales that lead from current to target at the lowest price. The last one is target.
 
     All have the subtasks of target. New workers start with a fraction of their share, which each step doubles. Running
     workers are busy and load state slowly, so they gain only in the last step, or what a node that is being left sheds.
+    The first step takes at most max_first_s if it can.
     """
 
     def price_step(before: WeightedPlacement, after: WeightedPlacement) -> float:
@@ -33,7 +39,12 @@ def plan_steps(
     best = steps = [target]
     if not _is_worth_halving(objective, current, target):
         return best
-    best_price, later_price = price_step(current, target), 0.0
+
+    def rank_steps(first: WeightedPlacement, later_price: float) -> tuple[float, float]:
+        excess_s = max(0.0, objective.estimate_move_s(current, first) - max_first_s)
+        return round(excess_s), price_step(current, first) + later_price
+
+    best_rank, later_price = rank_steps(target, 0.0), 0.0
     for exponent in itertools.count():
         first = _reduce_new_shares(objective, current, target, 0.5**exponent, key_group_count)
         if not exponent and objective.estimate_move_s(current, first) > objective.estimate_move_s(current, target) / 2:
@@ -42,8 +53,8 @@ def plan_steps(
             break
         later_price += price_step(first, steps[0])
         steps = [first, *steps]
-        if (price := price_step(current, first) + later_price) < best_price:
-            best, best_price = steps, price
+        if (rank := rank_steps(first, later_price)) < best_rank:
+            best, best_rank = steps, rank
         elif len(steps) > len(best) + 1:
             break
     return best
