@@ -46,6 +46,7 @@ def build_report(*values):
         checkpoint_s=0.01,
         download_wait_s=max(values),
         segments=list(values),
+        processing_due_ms=list(values),
         outputs=list(values),
         handover_bytes=sum(values),
         handover_wait_s=max(values),
