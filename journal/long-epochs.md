@@ -77,7 +77,10 @@ These were measured together, once, on five shared cores:
 | Submissions a second, with MinIO | 19 at 100 jobs, 6 at 1,000 | 111, 103 and 93 up to 1,500 jobs; 70 to 78 while 800 workers start |
 | Changes of settings a second | 35 | 320 to 410 |
 
-10,000 jobs and a controller at half speed were not measured. When one of two coordinators took over 2,000 jobs, their commits paused for up to 12 s.
+10,000 stub jobs were tried twice on those five cores, which they and other work overloaded. The controller lost its lease while they started. In the first
+run its successor then read a shard's log for each of thousands of open requests, all at once, and answered nothing for two minutes. It now reads one
+at a time, and skips those that a summary has resolved. In the second run all jobs started, but that took 352 s and **11 changes of leader**. Their steady
+state, and a controller at half speed, were not measured. When one of two coordinators took over 2,000 jobs, their commits paused for up to 12 s.
 
 ## Parts of a day
 
