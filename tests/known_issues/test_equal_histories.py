@@ -54,7 +54,6 @@ def hide_lag(job, is_lagging):
         (end_lagging_partition, [100, 55]),
         (end_lagging_partition_at_the_stop, [100, 50]),
         (copy_files, [55, 15]),
-        (hide_lag, [65, 50]),
     ],
 )
 def test_equal_inputs_have_different_undisturbed_watermarks(monkeypatch, run_history, expected_watermarks_s):
@@ -65,3 +64,9 @@ def test_equal_inputs_have_different_undisturbed_watermarks(monkeypatch, run_his
         watermarks_s.append(job.run_epochs(200))
     assert inputs[0] == inputs[1]
     assert watermarks_s == expected_watermarks_s
+
+
+@pytest.mark.parametrize("is_lagging", [False, True])
+def test_watermark_waits_for_a_partition_that_is_less_than_the_idle_timeout_behind(monkeypatch, is_lagging):
+    hide_lag(job := InterruptedJob(monkeypatch, {"events": ["east", "west"]}, "none"), is_lagging)
+    assert job.run_epochs(200) == 50

@@ -1,5 +1,6 @@
 """MapState and ListState behave like a dictionary and a list."""
 
+import multiprocessing
 import random
 import tracemalloc
 
@@ -48,16 +49,19 @@ def test_element_of_another_type_is_refused():
         ListState[int](["1"]).store_elements()
 
 
-@pytest.mark.usefixtures("small_pages")
-def test_scan_does_not_keep_its_elements_in_memory():
+def measure_scan_bytes():
     entries = ListState[Entry](Entry(0, list(range(1000, 1100))) for _ in range(500))
     entries.store_elements()
     tracemalloc.start()
-    try:
-        assert sum(len(entry.history) for entry in entries) == 50_000
-        assert tracemalloc.get_traced_memory()[1] < 200_000  # All elements take 2 MB.
-    finally:
-        tracemalloc.stop()
+    assert sum(len(entry.history) for entry in entries) == 50_000
+    return tracemalloc.get_traced_memory()[1]
+
+
+@pytest.mark.usefixtures("small_pages")
+def test_scan_does_not_keep_its_elements_in_memory():
+    # tracemalloc also counts the threads that earlier tests have left, which a forked process does not have.
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        assert pool.apply(measure_scan_bytes) < 200_000  # All elements take 2 MB.
 
 
 def test_context_of_a_unit_test_has_timers():
