@@ -58,3 +58,12 @@ def test_subtasks_of_a_drained_node_go_to_nodes_without_their_groups():
     before = find_placement([8] * 20, 4, WeightedPlacement({}), state_bytes=2**30)
     drained_ids = sorted(get_node_ids(before.placement))[:6]
     assert count_excess_subtasks(find_placement([8] * 20, 4, before, drained_ids, 2**30)) == 0
+
+
+def test_start_uses_every_ready_node_before_a_new_one():
+    ledger, capacity = Ledger(), NodeCapacity(1, 2**40, 2**50)
+    ready_node_ids = {ledger.add_node(f"ready-{index}", capacity).node_id for index in range(19)}
+    nodes = NodeFilter(add_node=lambda: ledger.add_node(f"new-{len(ledger.nodes)}", capacity))
+    demand = {"events": GroupDemand(1, 0.004, 0), "counter": GroupDemand(19, 18.98, 0)}
+    candidate = next(iterate_candidates(ledger, demand, WeightedPlacement({}), SearchOptions(nodes, max_load=1.0)))
+    assert ready_node_ids <= get_node_ids(candidate.weighted.placement)

@@ -171,7 +171,9 @@ class _Search:
                 self._ledger, result.weighted, self._get_target_demand(result.weighted.placement)
             )
             is_level = spread.peak_load <= max(candidate.peak_load, 1.0) + LOAD_TOLERANCE
-            if is_level and not has_repeated_slot(spread.weighted.placement):
+            # If it left out a ready node for one that is yet to start, that node would be released in every cycle.
+            uses_all_nodes = len(spread.weighted.layout.node_ids) == len(resources)
+            if is_level and uses_all_nodes and not has_repeated_slot(spread.weighted.placement):
                 return spread
         return candidate
 
