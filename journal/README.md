@@ -84,6 +84,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Secrets in errors](secrets.md)
 - [The segment chain of a large store](segment-chain.md)
 - [Packed segments, background compaction and the store's CPU](segment-format.md)
+- [Shifts: load follows machine speed](shifts.md)
 - [The simulator's model](simulator-model.md)
 - [Sinks that are ahead, and rejected records](sink-cursors.md)
 - [A restored database silently lacked or repeated rows](sink-receipts.md)
