@@ -47,7 +47,7 @@ over a tunnel? The job needs over 300 cores. Agents have 4 cores, of which their
 | 90de64f5, growing to 97 nodes | 122,000 | 99 s after 300 s |
 | First version: unlimited reads, 2,000 key groups moved a second | 123,000 on 84 nodes; 88,000 on 97 | 55 s after 165 s |
 | With limits on cold bytes and read waits; default policy, growing from 80 to 97 nodes | 125,000 in the last 77 s | 94 s after 237 s |
-| The same code on 95 nodes, with all rescales refused | 146,000 over 675 s | 12 s after 90 s; 27 s after 675 s |
+| The same code on 95 nodes, with all rescales refused | 145,000 over 675 s | 12 s after 90 s; 27 s after 675 s |
 | One branch only (7% of the job, 41 nodes, quiet hosts), at a utilization of 0.65; of 0.84 | All input | p99 2.3 s; 4.2 s, with almost no shifts |
 
 Only the fourth run was checked: the output of all 104,846,940 events was right, through about 600 moved key groups a second and a destroyed machine.
