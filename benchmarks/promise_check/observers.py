@@ -167,6 +167,7 @@ class Observer:
             for line in process.stdout:
                 output.reread_at_s = output.reread_at_s or time.time()
                 output.reread_checksums.append(zlib.crc32(line))
+        output.reread_at_s = output.reread_at_s or time.time()  # All output may have expired.
         if process.returncode:
             self._recording.liveness_failures.append(f"`read` of {name} exited with status {process.returncode}")
 

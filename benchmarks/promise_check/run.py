@@ -45,6 +45,12 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count, 
         if not recording.liveness_failures:
             expect_condition(have_all_caught_up, "all jobs to catch up")
 
+    def wait_for_backlog():
+        previous_count = -1
+        while previous_count < (count := count_output_events()) < len(recording.events):
+            expect_condition(lambda: count_output_events() >= len(recording.events), "the output of all events")
+            previous_count = count
+
     def run_steady_period():
         start_s = time.time()
         wait_for_catch_up()
@@ -82,7 +88,7 @@ def record_run(directory, seed, steady_rate, overlapping_count, isolated_count, 
                     wait_for_catch_up()
             producer.append_final_events()
             if recording.liveness_failures:  # the run has failed; this keeps a backlog from also counting as lost
-                expect_condition(lambda: count_output_events() >= len(recording.events), "the output of all events")
+                wait_for_backlog()
             time.sleep(FINAL_OUTPUT_DELAY_S)
             expect_condition(observer.read_rolled_files, "the last roll of the archive job")
             expect_condition(administrator.are_bounds_in_effect, "the last requested bounds to take effect")
