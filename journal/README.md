@@ -130,6 +130,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [CPU per JSON record: a second attempt](per-record-cpu.md)
 - [Comparing with Flink's rules](policy-comparison.md)
 - [The independent promise check](promise-check.md)
+- [The promise check with shifts](promise-check-shifts.md)
 - [Tuning the policy on random scenarios](random-scenarios.md)
 - [Time over the target after a lost node](recovery-time.md)
 - [Rescale and recovery runs up to b37c352](rescale-runs.md)

@@ -12,6 +12,8 @@ role has its own network namespace, and each node its own file system. Seven job
 events from JSON Lines files: a diamond with re-keying, a window, timers, and file and PostgreSQL sinks; an autoscaled
 job; a job with more state than one node's disk; three small jobs; and a ledger with 3.6 KB values that change in
 small parts, calls that fail into dead letters, and a join with a second source whose prices expire by timers.
+Three more cover collections, expiry, processing timers and a combined window; Kafka to Kafka, with an async function and a slow subtask
+that keeps changing; and `JobSource` to rolled files. In all but that Kafka job and the autoscaled one, most [shifts are random](promise-check-shifts.md).
 
 | Phase | Rate, relative to `--rate` | What happens |
 | --- | --- | --- |
@@ -29,6 +31,7 @@ small parts, calls that fail into dead letters, and a join with a second source 
 | Flipped bits | All files of a node |
 | Failover | PostgreSQL continues from a copy that lacks its last seconds |
 | Costly burst | 60 events of one key take 50 ms each, so that the ledger abandons an epoch |
+| Directly after a shift | Its lender, its borrower, the path between them, or its coordinator; also between the two switches of a scale-up |
 | Rotation | An input file, by renaming or `copytruncate` |
 | [Restore](../docs/backup.md) | Both stores, only etcd, or an empty etcd |
 
@@ -71,7 +74,7 @@ A job may wait for the following faults, so its gap counts from their end:
 sudo python -m benchmarks.promise_check.power_loss --output /tmp/power-loss --count 20 --seed 1
 ```
 
-This runs five of the jobs on SQLite and a directory store, as `streamscale up` does. While the client sends its
+This runs seven of the jobs on SQLite and a directory store, as `streamscale up` does. While the client sends its
 requests, it kills all processes, discards the unsynced writes of their ext4 file system, and starts the cluster again.
 All output that was visible before must still be there, and the checks of P1 and P2 must pass.
 
@@ -82,4 +85,4 @@ All output that was visible before must still be there, and the checks of P1 and
 - Lost unsynced writes of etcd, MinIO or PostgreSQL, and most missing syncs of a directory.
 - Gaps during the overlapping faults, and the accuracy of the reported pauses and lag windows.
 - Lateness in a partition that is created during the run.
-- Kafka, Parquet, Flink, TLS, clock skew, partial packet loss, corrupt store objects, `rollback --state` and code that fails its job.
+- Faults of the Kafka broker, Parquet, Flink, TLS, clock skew, partial packet loss, corrupt store objects, `rollback --state` and code that fails its job.
