@@ -71,6 +71,16 @@ def test_empty_calls_hide_no_record(destination):
     )
 
 
+def test_records_without_key_groups_are_written_once(destination):
+    def publish_without_key_groups(part):
+        sink.publish(dataclasses.replace(part, key_groups=part.key_groups[:0]))
+
+    sink, read_ids = destination
+    for _ in range(2):
+        assert publish_ids(create_publisher(FunctionSink(publish_without_key_groups), LINEAGE), 1, 1) == 1
+        assert read_ids() == [1]
+
+
 def test_chunks_of_repeated_records_are_all_written(destination):
     def publish_versions(part):
         repeated = select_rows(part, [0, 0, 0, 1, 1, 1])

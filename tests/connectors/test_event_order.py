@@ -326,13 +326,15 @@ def test_record_after_a_rotation_counts_as_unread_from_its_arrival_also_after_a_
 
 
 @pytest.mark.parametrize("move", [None, SourceJob.restart, SourceJob.rescale])
-@pytest.mark.parametrize("history_count", [3, 300])
+@pytest.mark.parametrize(("history_count", "pause_s"), [(0, 0), (3, 0), (300, 0), (3, 12), (300, 12)])
 def test_record_from_a_fast_clock_moves_no_watermark_past_its_successors(
-    tmp_path, confirmation_clock, move, history_count
+    tmp_path, monkeypatch, confirmation_clock, move, history_count, pause_s
 ):
+    # The event clock limits the watermark, so it must agree with confirmation_clock.
+    monkeypatch.setattr(event_clock.EventClock, "get_time_ms", lambda _: round(series_times.time.time() * 1000))
     job = start_job(tmp_path, 2)
     for lead_s in [0] * history_count + [300, 0, 0, 0]:
-        confirmation_clock.return_value += 1
+        confirmation_clock.return_value += 1 + pause_s * bool(lead_s)
         append_times(tmp_path / "a.jsonl", [time_s := START_S + confirmation_clock.return_value + lead_s])
         job.read_records()
         assert lead_s or job.get_watermark_ms() <= time_s * 1000

@@ -71,7 +71,7 @@ def test_partition_becomes_idle_beside_a_sparse_one(job, interval_s):
 @pytest.mark.parametrize(("end_s", "expected_s"), [(31, 1), (32, 32), (5000, 5000)])
 def test_input_ends_at_the_latest_time_if_a_partition_had_stopped_a_timeout_before(job, end_s, expected_s):
     job.append_record("east", end_s)
-    assert (job.run_epochs(30), job.run_epochs(35)) == (1, expected_s)
+    assert (job.run_epochs(30), job.run_epochs(5), job.run_epochs(30)) == (1, expected_s, expected_s)
 
 
 def test_partition_that_stopped_shortly_before_an_outage_holds_the_watermark_after_it(job):
