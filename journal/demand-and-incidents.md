@@ -74,3 +74,16 @@ was fitted once, to the cold cost. It now falls with the cost.
 
 Simulated: shrinking oversized groups in the same rescale that grows an overloaded one cuts `starved-bottleneck` from 17,994 s
 over the target to 30 to 40 s. State is sized for the end of a move that is decided now; `state-growth` then exceeds no disk, for 2% more node time.
+
+Oversized groups also shrink in a scale-up for a backlog. In seed 6 of `benchmarks.random_incidents`, a cost rises sevenfold for 28 s. Its group kept the
+added subtasks afterwards, so the bottleneck, at a utilization of 0.88, waited for a new node. Simulated seconds over the target, with a limit of 70.9:
+
+| Version | Seed 6 |
+| --- | --- |
+| Release 0.5 | 92 |
+| 7f324291: the interim move happened to fit only three subtasks of that group, which left room | 68 |
+| 9695ecd1: swaps fit a fourth | 97 |
+| The group is dropped from the pending scale-up, but keeps its size | Still waits for the node. Not kept |
+| **The group shrinks** | 64 |
+
+Seed 10 falls from 530 to 436 s for 1.5% more node time, and seed 2 rises from 480 to 485 s. The lateness of the other nine is unchanged.

@@ -421,3 +421,16 @@ def test_first_sample_after_a_rollback_sizes_for_its_backlog():
     job.reset_counters()
     job.run_for(1)
     assert job.decision.action == "rescale" and job.decision.is_catching_up
+
+
+def test_oversized_group_shrinks_in_a_scale_up_for_a_backlog():
+    """No group is overloaded by its arrivals, and store has more subtasks than the largest backlog needs."""
+    job = FluidJob(is_applying=False)
+    job.run_for(600)
+    job.parallelism = job.parallelism | {"store": 20}
+    job.run_for(20)
+    job.backlogs["events"] += 200_000
+    job.run_for(4)
+    parallelism = job.decision.get_parallelism()
+    assert job.decision.is_catching_up and parallelism["sessions"] > STEADY_PARALLELISM["sessions"]
+    assert STEADY_PARALLELISM["store"] < parallelism["store"] <= 3 * STEADY_PARALLELISM["store"]

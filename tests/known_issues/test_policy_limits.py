@@ -5,7 +5,7 @@ import pytest
 from benchmarks.random_incidents import measure_incident_cost
 from streamscale.graph.transfer import estimate_transfer_s
 from tests.autoscaler import test_default_policy, test_prior_art
-from tests.expectations.test_random_incidents import BASELINE_LATENESS_S, COSTLY_SEED, LATE_SEED
+from tests.expectations.test_random_incidents import COSTLY_SEED
 from tests.scenario.simulator import test_node_faults
 
 
@@ -43,9 +43,3 @@ def test_saturated_worker_transfers_a_gigabyte_within_a_minute():
 def test_spike_adds_at_most_a_tenth_of_the_node_time_beyond_its_work(tmp_path):
     cost = measure_incident_cost(COSTLY_SEED, tmp_path)
     assert cost.node_seconds <= cost.get_max_node_seconds()
-
-
-@pytest.mark.xfail(reason="The default utilization leaves little headroom", strict=True, raises=AssertionError)
-def test_rise_in_cost_adds_little_lateness_to_the_baseline(tmp_path):
-    cost = measure_incident_cost(LATE_SEED, tmp_path)
-    assert cost.over_target_s <= cost.get_max_over_target_s(BASELINE_LATENESS_S[LATE_SEED])

@@ -250,8 +250,9 @@ def _retain_pending(size: JobSize, previous: Parallelism, planned: Parallelism) 
 
 
 def _shrink_oversized_groups(size: JobSize, current: Parallelism) -> Parallelism:
-    """Return the reductions that join a scale-up of a job that lags. On a full cluster it needs their slots."""
-    if not any(_is_overloaded(group, group.load, current[name]) for name, group in size.groups.items()):
+    """Return the reductions that join a scale-up of a job that lags. With their slots it may need no new node."""
+    is_overloaded = any(_is_overloaded(group, group.load, current[name]) for name, group in size.groups.items())
+    if not (is_overloaded or size.is_catching_up):
         return {}
     band_ratio = size.headroom.max_busiest_utilization / size.headroom.target_utilization
     return {
