@@ -100,6 +100,18 @@ replaced, and two jobs were 7 s behind at the peak. Agents also refused starts f
 
 The question: does the whole fleet hold a mean of 16 nodes through a day, with every job fresh? `benchmarks.full_size` has the run.
 
+It does not yet. In one run on up to 36 machines of 4 cores, with a day of 20 minutes, the output of all 662,346,832 events was right.
+
+| | Measured | 90de64f5, with a day of 8 minutes | Target |
+| --- | --- | --- | --- |
+| Mean nodes; saving against 33 | 17.6; 47% | 24.4; 26% | 16 |
+| The worst job's time within 5 s | 68%, and at most 92 s behind | 27% | 99.9% |
+| Lost controller leases | 0 | 4 | 0 |
+| Store requests, relative to the nodes' cost | 22%, by the report; MinIO counted 394 PUTs and LISTs a second at night | | 15% |
+
+The fleet fell to 9 nodes at night, and made 3,388 migrations. Agents refused 1,540 reservations for memory, nearly all from the evening to the early morning.
+In the last 140 s over 100 jobs were late, and the fleet grew to 36 nodes for a rate that 22 had carried at the start. Neither cause was traced.
+
 ## Store requests
 
 They remain far above 15% of the nodes' cost, which would be 25 PUTs a second for 16 nodes. A node writes two bundles for each tick, and a shard about three

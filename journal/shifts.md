@@ -1,7 +1,7 @@
 # Shifts: load follows machine speed
 
-**Result: shifts are correct and move load within a second, but a tenth of the largest job still misses its target.** It holds its input
-on 95 machines, 11 to 35 s behind. Reads of lent values take back most of the gain. Figures are measured, in one run, unless they are marked.
+**Result: shifts keep the output right, but gain far less than their model predicts, and no target is met.** A tenth of the largest job nearly holds its input
+on 95 machines, 11 to 35 s behind. Borrowers wait for lent values, which the model omits. Figures are measured, in one run, unless they are marked.
 
 ## The problem
 
@@ -36,6 +36,19 @@ owner or back to it, so a value is at most one hop away. The planner predicts a 
 | An early checkpoint for an urgent shift | p99 3.4, against 3.9 |
 | A margin of 0.1 over the level instead of 0.04 | Half the moves, and no later |
 | Other averaging horizons, windows, or a lender that keeps up to 65% | No difference |
+
+## On one machine
+
+`noisy-peak` has 75,000 events/s, and values a tenth as large as the largest job's. All of these runs had the right output, and none was within 5 s after its warm-up.
+
+| Run | Result |
+| --- | --- |
+| Default policy, an idle 32-core machine, three runs | At most 27, 27 and 29 s behind; 52 nodes, the maximum; 14 or 15 rescales and migrations each |
+| 49 nodes without rescales, on 16 cores: shifts | 66,000 events/s; 30 s behind after 180 s |
+| The same without shifts | 62,000 events/s; 35 s behind |
+
+So rescales are not the only cause. Shifts moved 1,800 to 3,300 key groups a second, and workers waited for values 8 to 13% of their time, **as much as on many machines, although
+these values are small and cross no tunnel**. A slow lender may simply answer slowly, or 16 cores may be too few. Measure the latency of single reads first, and add it to the model.
 
 ## On many machines
 
@@ -86,7 +99,7 @@ The workers' time allows 214,000 events/s. Shifts halve the long tails, but the 
 
 ### What stands in the way
 
-1. **A cold value can cost the lender as much as its record.** The tunnel takes about 10 ms per MB. `branch0_state0` has 7.2 KB and 62 µs per record, so a slow
+1. **Borrowers wait for values.** The following explanation is calculated, and the runs on one machine show that it is not the whole cause. **A cold value can cost the lender as much as its record.** The tunnel takes about 10 ms per MB. `branch0_state0` has 7.2 KB and 62 µs per record, so a slow
    lender spends about 72 µs to avoid 62 (calculated). With a deeper window the queue gathers there, even at the *median* worker, whose task is as short as elsewhere.
    Keys repeat about every 17 s, so a loan is mostly cold for as long as a slow period lasts. The planner sees neither the lender's time for serving nor the link.
    The wrong guess was that a move whose *start* does not follow the state's bytes is enough. Such groups need option B, with copies that are loaded
