@@ -73,6 +73,8 @@ class Source(ABC):
     merges_by_event_time: bool = False
     # The field name or function that gives each record its key, if it is an option. A deployment detects its change.
     key_selector: object = None
+    # True if the input ends once all partitions are read to their end offsets. A job of such sources finishes.
+    is_bounded: bool = False
 
     @abstractmethod
     def list_partitions(self) -> Sequence[str]:
@@ -127,6 +129,10 @@ class Source(ABC):
         A proof identifies what was read, so that an offset is never applied to other content.
         """
         return {}
+
+    def has_final_end_offsets(self) -> bool:
+        """Return whether this worker's latest end offsets and partitions are those at which the input ends."""
+        return self.is_bounded
 
     def get_blocked_partitions(self) -> Mapping[str, str]:
         """Return the partitions that may have records after their end offsets, with the reasons. They are not idle."""

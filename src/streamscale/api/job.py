@@ -112,7 +112,7 @@ class Job:
                     "of one source; create a connector for each, or use one source's stream twice"
                 )
         _validate_integers(name, bounds)
-        spec = OperatorSpec(name, "source", **bounds)
+        spec = OperatorSpec(name, "source", is_bounded=connector.is_bounded, **bounds)
         self.vertices.append(Vertex(spec, connector, (), record_builders=(getattr(connector, "decode_record", None),)))
         return Stream(self, (Input(name),))
 

@@ -25,7 +25,7 @@ def run_delete(arguments: argparse.Namespace) -> None:
 
     def verify_job() -> None:
         state = client.get_job(name).status.state
-        if state not in ("cancelling", "cancelled", "deleting") and not arguments.force:
+        if state not in ("cancelling", "cancelled", "finished", "deleting") and not arguments.force:
             raise InvalidInputError(f"job {name!r} is {state}; cancel it first, or pass --force. A deletion is final")
 
     client.get_job(name)  # Only from here on does NotFoundError mean that the deletion is complete.

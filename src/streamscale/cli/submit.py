@@ -16,6 +16,7 @@ from streamscale.cli.arguments import (
 )
 from streamscale.cli.connection import add_client_parser, create_client
 from streamscale.cli.settings import add_settings_arguments, build_settings_patch
+from streamscale.errors import InvalidInputError
 
 MAX_LISTED_FILE_COUNT = 10
 
@@ -50,6 +51,7 @@ def add_parser(subparsers: Subparsers) -> None:
         metavar="NAME",
         help="do not ship this module, file or directory; repeatable; replaces the earlier list",
     )
+    parser.add_argument("--wait", action="store_true", help="return once the job has finished its bounded input")
     add_state_arguments(parser)
     parser.add_argument(
         "--static-slots",
@@ -76,6 +78,7 @@ def add_parser(subparsers: Subparsers) -> None:
 
 def run_submit(arguments: argparse.Namespace) -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # A thread for each core doubles the cost of importing NumPy.
+    from streamscale.cli.completion import wait_until_finished
     from streamscale.cli.job_loading import (
         SubmissionChangedError,
         list_input_files,
@@ -94,6 +97,8 @@ def run_submit(arguments: argparse.Namespace) -> None:
             name, submission, previous = load_submission(client, arguments, program)
             submitted_files = {} if previous else list_input_files()
             previous_graph = rebuild_previous_graph(previous) if previous else None
+        if arguments.wait and (names := submission.graph.list_unbounded_sources()):
+            raise InvalidInputError(f"--wait needs a job that finishes, but source {names[0]!r} is not bounded")
         request = SubmitRequest(
             graph=submission.graph,
             program=submission.require_program(),
@@ -115,7 +120,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
     if not any(operator.kind == "sink" for operator in request.graph.operators):
         print(f"streamscale: warning: {name} has no output; end a stream with .sink(NAME)", file=sys.stderr)
     if arguments.json:
-        print_json(detail)
+        print_json(wait_until_finished(client, name) if arguments.wait else detail)
         return
     print(f"Submitted {name}. See `streamscale status` and `streamscale read {name} --follow`.")
     if names := [*request.program.files, *request.program.working_files]:
@@ -130,3 +135,8 @@ def run_submit(arguments: argparse.Namespace) -> None:
         print_text(f"{outcome}: {', '.join(request.dropped_state)}.")
     if kept_names := sorted(request.program.parameters.keys() - program.parameters.keys()):
         print_text(f"Parameters kept from the previous version: {', '.join(kept_names)}.")
+    if arguments.wait:
+        sys.stdout.flush()
+        status = wait_until_finished(client, name).status
+        rejections = f" Records rejected: {status.dead_letter_count:,}." if status.dead_letter_count else ""
+        print(f"Finished {name}.{rejections}")

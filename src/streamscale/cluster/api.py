@@ -45,7 +45,7 @@ class JobStatus(msgspec.Struct, kw_only=True):
 
     name: str
     backend: Backend = "streamscale"
-    # pending, starting, running, rescaling, stalled, failing, cancelling, cancelled, deleting or unknown
+    # pending, starting, running, rescaling, stalled, failing, cancelling, cancelled, finished, deleting or unknown
     state: str
     reason: str = ""  # why the job is in that state; for a failure in user code, the traceback
     subtask_count: int = 0

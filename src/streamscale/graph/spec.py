@@ -67,6 +67,7 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     key_origins: tuple[tuple[str, str], ...] = ()
     # True if its state is input that it has yet to emit. False in a graph that a release before 0.5 built.
     holds_records: bool = False
+    is_bounded: bool = False  # see Source.is_bounded
 
     @property
     def window_size_ms(self) -> int:
@@ -124,6 +125,10 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def sources(self) -> tuple[str, ...]:
         return tuple(operator.name for operator in self.operators if operator.kind == "source")
+
+    def list_unbounded_sources(self) -> list[str]:
+        """Return the sources that keep the job from finishing."""
+        return [name for name in self.sources if not self.operators_by_name[name].is_bounded]
 
     def find_upstream_names(self, name: str) -> set[str]:
         """Return name and the operators from which records reach it."""

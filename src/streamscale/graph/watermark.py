@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from streamscale.graph.key_groups import Hashes
 
 NO_WATERMARK_MS = -(2**62)
+END_OF_TIME_MS = 2**57  # A window or timer with a later time has no position in the order of records.
 # Results with equal due times fire in the order of the low bits of their key hashes. Key groups are chosen by the
 # high bits, so every worker has a share of any range.
 FIRING_HASH_BITS = 32

@@ -93,6 +93,7 @@ class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):
     input_ms: int = NO_WATERMARK_MS  # the watermark of the inputs; what is due by it and not covered is backlog
     ceiling: Watermark = Watermark()  # an in-band watermark may pass current up to here
     lookahead_ms: int = TIMER_LOOKAHEAD_MS
+    input_end_ms: int | None = None  # once all sources above it have ended: the highest of their SourceTime.end_ms
 
     def get_ceiling(self) -> Watermark:
         return max(self.current, self.ceiling)
@@ -256,6 +257,7 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     oldest_active_epoch: int = 0
     last_active_epoch: int = 0
     has_blocked_partition: bool = False  # see Source.get_blocked_partitions
+    end_ms: int | None = None  # once a bounded source is read to its end: its latest event time
     # The following are equal in all workers.
     max_delay_ms: int = 0
     has_append_times: bool = False  # the watermark then follows the clock, so no partition is idle

@@ -94,6 +94,7 @@ def apply_code(
         graph=graph,
         program=program,
         desired_state="running",
+        is_finished=False,
         origin=replace(record.origin, included_paths=origin.included_paths, excluded_names=origin.excluded_names),
         submitted_bounds=get_bounds(graph),
         manual_parallelism=None,

@@ -21,6 +21,7 @@ JOB_STATES = (
     "unknown",
     "cancelling",
     "cancelled",
+    "finished",
     "deleting",
 )
 NODE_STATES = ("starting", "ready", "draining", "lost", "releasing")
@@ -54,7 +55,7 @@ async def render_metrics(leader: Leader | None) -> bytes:
     statuses = leader.list_job_statuses() if leader else []
     if leader:
         metrics += _get_fleet_metrics(leader, await get_cluster_status(leader), statuses)
-    active = [status for status in statuses if status.state != "cancelled"]
+    active = [status for status in statuses if status.state not in ("cancelled", "finished")]
     families = [_render_job_family(name, active) async for name in iterate_in_time_slices(JOB_METRICS)]
     name = "streamscale_operator_state_bytes"
     families.append(f"# HELP {name} The size of a stateful operator's state.\n# TYPE {name} gauge\n")

@@ -261,7 +261,7 @@ class TrackedJob:
 
     def build_status(self, reserved_slots: float, pending_reason: str, now_s: float) -> JobStatus:
         state, reason = self._get_state(now_s)
-        is_measured = state not in ("cancelled", "unknown", "pending", "failing")
+        is_measured = state not in ("cancelled", "finished", "unknown", "pending", "failing")
         freshness_s = self.summary.freshness_s if self.summary and self.is_active else None
         warnings = list(describe_input_warnings(self.summary)) if self.summary and is_measured else []
         if state == "pending" and not self.request:
@@ -311,6 +311,8 @@ class TrackedJob:
             reason = summary.reason if summary and summary.state == "stalled" else ""
             if self.record.desired_state == "deleted":
                 return "deleting", reason
+            if self.record.is_finished:
+                return "running" if self.placement else "finished", reason
             return "cancelling" if self.placement else "cancelled", reason
         if silence_s > SUMMARY_TIMEOUT_S:
             return "unknown", f"No coordinator has reported the job for {silence_s:.0f} s."

@@ -157,6 +157,7 @@ class Attempt:
         context, schedule = self._context, self.long_epochs
         is_steady = len(self.slots) == 1 and self.is_ready_for_rescale() and not self._is_urgent()
         is_steady = is_steady and not (self._stall_reasons or context.pacer.is_backlogged)
+        is_steady = is_steady and not self.epochs.watermarks.is_flushing
         busy_slots = sum(context.measurements.busy_slots.values())
         schedule.update_period(context.record, busy_slots, context.nodes.count_hosted_jobs(), is_steady)
         while (start_s := self._get_next_start_s()) <= now_s:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from streamscale.checkpoint.manifest import JobCommit, RescaleRecord
 from streamscale.cluster.node_protocol import NodeCommand
+from streamscale.cluster.records import JobRecord
 
 
 @dataclass
@@ -17,6 +18,8 @@ class Instructions:
     commits: defaultdict[str, list[JobCommit]] = field(default_factory=lambda: defaultdict(list))
     # By job. The outcome is committed: clear the request in the job's record.
     ended_rescales: dict[str, RescaleRecord] = field(default_factory=dict)
+    # By job: the record under which it has published all output of its bounded input. Mark that record finished.
+    finished_jobs: dict[str, JobRecord] = field(default_factory=dict)
     # Jobs whose summary should go out at once.
     changed_jobs: set[str] = field(default_factory=set)
     # (job, message) for the process log.

@@ -12,6 +12,7 @@ from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext, build_deployment
 from streamscale.cluster.coordinator.epochs.acknowledgements import CheckpointDraft
 from streamscale.cluster.coordinator.epochs.publication_drain import PublicationDrain
+from streamscale.cluster.coordinator.finishing import JobFinisher
 from streamscale.cluster.coordinator.recovery.planned_stop import PlannedStop
 from streamscale.cluster.coordinator.recovery.retries import STABLE_ATTEMPT_S, RetryPolicy
 from streamscale.cluster.coordinator.recovery.trace import RecoveryTrace
@@ -79,6 +80,7 @@ class JobMachine:
         self._planned_stop: PlannedStop | None = None  # until the attempt has ended
         self._reservation_updater = ReservationUpdater(context, now_s)
         self._outcomes = OutcomeReporter(context)
+        self._finisher = JobFinisher(context)
         end_orphaned_rescale(context, "another coordinator took over the job", now_s)
 
     def handle_record(self, record: JobRecord, revision: int, now_s: float) -> None:
@@ -191,6 +193,7 @@ class JobMachine:
             self._apply_event(RescaleFailed(f"the job has stalled: {reason}"), now_s)  # That phase waits for an epoch.
         while (
             event := self._advance_planned_stop(now_s)
+            or self._finisher.advance(self.state)
             or poll_state(context, self.state, now_s)
             or self._plan_recovery(now_s)
         ):
@@ -282,6 +285,8 @@ class JobMachine:
                 attempt.handle_sources_polled(polled, now_s)
             case protocol.OutputBuffered(is_buffered=True), WithAttempt(attempt=attempt):
                 attempt.buffering_slots.add(slot)
+            case protocol.OutputBuffered(), WithAttempt(attempt=attempt):
+                attempt.buffering_slots.discard(slot)
             case protocol.DeployRequest(), WithAttempt(attempt=attempt):
                 attempt.handle_deploy_request(slot)
             case protocol.RestoreProgress() as progress, WithAttempt() if self._trace:
@@ -361,7 +366,9 @@ class JobMachine:
             state.attempt.stop_after_checkpoint()
             if not state.attempt.is_stopped() or state.attempt.has_unpublished_output():
                 return
-        self._drain_attempt("the job was cancelled", now_s)
+        self._drain_attempt(
+            "the job has finished" if self.context.record.is_finished else "the job was cancelled", now_s
+        )
         if now_s >= self._cancel_deadline_s and not (self._drain and self._drain.has_buffered_output()):
             self._drain = None
 

@@ -41,6 +41,7 @@ class FetchedRange(NamedTuple):
     messages: list[Any]
     next_offset: int
     gap_count: int  # see SourceBatch.gap_counts
+    is_at_end_time: bool = False  # the message at next_offset has the end time, or a later one
 
 
 @dataclass(slots=True)
@@ -104,9 +105,12 @@ class TopicFetcher:
         """Make the next fetch of the partitions check that the last message that was read is unchanged."""
         self._set_assigned(dict.fromkeys(self._buffers.keys() & numbers, False))
 
-    def fetch_ranges(self, bounds: dict[int, tuple[int, int]]) -> list[FetchedRange]:
-        """Return a prefix of each partition's range (start, end). Gaps in the offsets extend the range."""
-        limits = {number: max(end, self._monitor.end_offsets.get(number, end)) for number, (_, end) in bounds.items()}
+    def fetch_ranges(
+        self, bounds: dict[int, tuple[int, int]], final_offsets: Mapping[int, int] = {}, end_time_ms: int | None = None
+    ) -> list[FetchedRange]:
+        """Return a prefix of each partition's range (start, end). Gaps extend it, up to final_offsets."""
+        end_offsets = {**self._monitor.end_offsets, **final_offsets}
+        limits = {number: max(end, end_offsets.get(number, end)) for number, (_, end) in bounds.items()}
         for number, (start, end) in bounds.items():
             if number not in self._buffers or self._buffers[number].read_offset != start:
                 self.seek_partition(
@@ -141,7 +145,10 @@ class TopicFetcher:
         if not self._monitor.poll_metadata().topic_id:
             self._verify_fetches({number: end for number, (_, end) in bounds.items()})
             limits = {number: min(limit, self._buffers[number].verified_offset) for number, limit in limits.items()}
-        return [_take_messages(self._buffers[number], end, limits[number]) for number, (_, end) in bounds.items()]
+        return [
+            _take_messages(self._buffers[number], end, limits[number], end_time_ms)
+            for number, (_, end) in bounds.items()
+        ]
 
     def take_proof(self, number: int, offset: int) -> ReadHistory:
         """Return the history of the messages before offset."""
@@ -328,12 +335,12 @@ def _poll_reply(consumer: Any, position: TopicPartition, accepted_codes: Iterabl
     return message
 
 
-def _take_messages(buffer: _PartitionBuffer, end: int, limit: int) -> FetchedRange:
+def _take_messages(buffer: _PartitionBuffer, end: int, limit: int, end_time_ms: int | None) -> FetchedRange:
     """Take the messages before end. Each gap extends end, unless it is one offset, as a transaction marker is."""
     if buffer.rewound_offset is not None:
         buffer.read_offset, buffer.rewound_offset = buffer.rewound_offset, None
         return FetchedRange([], buffer.read_offset, 0)
-    messages, offset, gap_count = [], buffer.read_offset, 0
+    messages, offset, gap_count, is_at_end_time = [], buffer.read_offset, 0, False
     while offset < end + gap_count:
         next_offset = min(limit, buffer.messages[0].offset() if buffer.messages else buffer.fetched_offset)
         if next_offset > offset + 1:
@@ -341,9 +348,12 @@ def _take_messages(buffer: _PartitionBuffer, end: int, limit: int) -> FetchedRan
         if next_offset == limit or not buffer.messages:
             offset = next_offset
             break
+        if end_time_ms is not None and buffer.messages[0].timestamp()[1] >= end_time_ms:
+            offset, is_at_end_time = next_offset, True
+            break
         messages.append(buffer.messages.popleft())
         offset = next_offset + 1
     buffer.read_offset = offset
     buffer.size_bytes -= sum(map(len, messages)) + _MESSAGE_OVERHEAD_BYTES * len(messages)
     buffer.returned += messages
-    return FetchedRange(messages, buffer.read_offset, gap_count)
+    return FetchedRange(messages, buffer.read_offset, gap_count, is_at_end_time)

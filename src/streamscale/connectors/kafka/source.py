@@ -3,7 +3,7 @@
 import dataclasses
 import warnings
 from collections.abc import Callable, Collection, Mapping, Sequence
-from datetime import UTC, datetime
+from datetime import datetime
 from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any, Literal, Unpack
 
@@ -15,6 +15,7 @@ from streamscale.connectors.formats.base import MessageFormat
 from streamscale.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
 from streamscale.connectors.kafka.history import decode_history
 from streamscale.connectors.kafka.message_keys import decode_key
+from streamscale.connectors.kafka.topic_end import TopicEnd, convert_time_ms
 from streamscale.connectors.record_parsing import RecordBlock, reject_future_times
 from streamscale.errors import InvalidInputError
 from streamscale.records.batch import Key
@@ -38,9 +39,10 @@ _START_BY_OFFSET_RESET: dict[str, Literal["earliest", "latest"]] = {
 class KafkaSource(JsonSource):
     """config adds librdkafka properties. Without key, a record's key is its message key, or else its partition.
 
-    start is where a new job begins. decode turns a message's value into a record, instead of JSON. metadata_field
-    names a field to add with the message's key, timestamp and headers. use_message_time makes the timestamp the event
-    time. A partition is named TOPIC-NUMBER@ID, so a stored offset never applies to a new topic of the same name.
+    start is where a new job begins, and end makes the source bounded. decode turns a message's value into a record,
+    instead of JSON. metadata_field names a field to add with the message's key, timestamp and headers.
+    use_message_time makes the timestamp the event time. A partition is named TOPIC-NUMBER@ID, so a stored offset never
+    applies to a new topic of the same name.
     """
 
     def __init__(
@@ -50,6 +52,7 @@ class KafkaSource(JsonSource):
         *,
         config: Mapping[str, Any] | None = None,
         start: Literal["earliest", "latest"] | datetime | None = None,
+        end: Literal["latest"] | datetime | None = None,
         decode: MessageFormat | Callable[[bytes], Any] | None = None,
         metadata_field: str | None = None,
         use_message_time: bool = False,
@@ -59,6 +62,11 @@ class KafkaSource(JsonSource):
         super().__init__(**options)
         if not isinstance(start, datetime) and start not in ("earliest", "latest", None):
             raise InvalidInputError(f"start is {start!r}; expected 'earliest', 'latest' or a datetime")
+        if not isinstance(end, datetime) and end not in ("latest", None):
+            raise InvalidInputError(f"end is {end!r}; expected 'latest' or a datetime")
+        if isinstance(start, datetime) and isinstance(end, datetime) and convert_time_ms(end) <= convert_time_ms(start):
+            raise InvalidInputError(f"end is {end}; expected a time after start, {start}")
+        self.is_bounded, self._end = end is not None, TopicEnd(end, self.max_delay_s)
         if use_message_time and self.merges_by_event_time:
             raise InvalidInputError("time and use_message_time are both set; expected one of them")
         self.merges_by_event_time |= use_message_time
@@ -145,7 +153,7 @@ class KafkaSource(JsonSource):
         for partition, (offset, proof) in positions.items():
             number = self._parse_partition(partition)
             if offset is not None and self._check_topic_id(partition, self._monitor.poll_metadata().topic_id):
-                self._owned[number] = partition
+                self._owned[number], proof = partition, self._end.acquire_partition(partition, offset, proof)
                 self._monitor.release_partitions([number])
                 self._monitor.end_offsets[number] = offset  # until its leader replies
                 stored, topic_id = msgspec.msgpack.decode(proof) if proof else None, partition.partition("@")[2]
@@ -159,6 +167,7 @@ class KafkaSource(JsonSource):
 
     def release_partitions(self, partitions: Sequence[str]) -> None:
         for partition in partitions:
+            self._end.release_partition(partition)
             self._start_times_ms.pop(partition, None)
             self._start_proofs.pop(partition, None)
             self._deferred_starts.pop(partition, None)
@@ -175,9 +184,7 @@ class KafkaSource(JsonSource):
     def get_start_offset(self, partition: str) -> int:
         """Every record of a partition that is added to the topic later is read, whatever start is."""
         start = self._start if partition in self._initial_partitions else "earliest"
-        position = (
-            start if isinstance(start, str) else round(start.replace(tzinfo=start.tzinfo or UTC).timestamp() * 1000)
-        )
+        position = start if isinstance(start, str) else convert_time_ms(start)
         number = self._parse_partition(partition)
         # "latest" cannot be deferred: timestamps do not show which messages were appended since.
         if position != "latest" and number in self._monitor.poll_metadata().leaderless_numbers:
@@ -193,6 +200,7 @@ class KafkaSource(JsonSource):
         return offset
 
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
+        polled_at_ms = self._clock.get_time_ms()
         if numbers := self._select_current_partitions(partitions):
             self._monitor.poll_end_offsets(numbers.values(), self.idle_timeout_s / 2)
             numbers = self._select_current_partitions(partitions)  # The poll can find a new topic ID.
@@ -200,14 +208,20 @@ class KafkaSource(JsonSource):
             if numbers[name] not in self._monitor.unavailable:
                 self._resolve_deferred_start(name, numbers[name])
         end_offsets = self._monitor.end_offsets | self._uncommitted_starts
-        return [end_offsets.get(numbers[name], 0) if name in numbers else DELETED_OFFSET for name in partitions]
+        offsets = {name: end_offsets.get(number, 0) for name, number in numbers.items()}
+        if self.is_bounded:
+            self._limit_end_offsets(offsets, polled_at_ms)
+        return [offsets.get(name, DELETED_OFFSET) for name in partitions]
+
+    def has_final_end_offsets(self) -> bool:
+        return self._end.are_final(self._owned.values())
 
     def get_blocked_partitions(self) -> dict[str, str]:
         reasons = {}
         for number, partition in self._owned.items():
             if number in self._monitor.unavailable:
                 reasons[partition] = f"its leader is unavailable: {self._monitor.unavailable[number][1]}"
-            elif self._monitor.transactions[number].has_open_transaction:
+            elif self._monitor.transactions[number].has_open_transaction and not self._end.are_final([partition]):
                 reasons[partition] = f"an open transaction blocks offset {self._monitor.end_offsets[number]}"
         return reasons
 
@@ -220,7 +234,10 @@ class KafkaSource(JsonSource):
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
         builder, last_times_ms = SourceBatchBuilder(), []
         bounds = {self._parse_partition(partition): (start, end) for partition, start, end in ranges}
-        for (partition, _, _), fetched in zip(ranges, self._fetcher.fetch_ranges(bounds), strict=True):
+        final_offsets = {self._parse_partition(name): offset for name, offset in self._end.get_final_offsets().items()}
+        fetched_ranges = self._fetcher.fetch_ranges(bounds, final_offsets, self._end.time_ms)
+        for (partition, _, _), fetched in zip(ranges, fetched_ranges, strict=True):
+            self._end.record_read(partition, fetched.next_offset, fetched.is_at_end_time)
             # A tombstone has no record.
             if messages := [message for message in fetched.messages if message.value() is not None]:
                 self._parse_block(block := self._build_block(_remove_topic_id(partition), messages))
@@ -229,7 +246,7 @@ class KafkaSource(JsonSource):
             last_times_ms.append(max(0, fetched.messages[-1].timestamp()[1]) if fetched.messages else 0)
         return dataclasses.replace(builder.build_batch(), min_arrival_times_ms=last_times_ms)
 
-    def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
+    def take_proofs(self, offsets: Mapping[str, int]) -> Mapping[str, bytes]:
         self._uncommitted_starts.clear()
         proofs, self._start_proofs = self._start_proofs, {}
         for name, offset in offsets.items():
@@ -237,7 +254,15 @@ class KafkaSource(JsonSource):
                 self._start_times_ms.pop(name, None)
             stored = self._start_times_ms.get(name, proof or None)
             proofs[name] = b"" if stored is None else msgspec.msgpack.encode(stored)
-        return proofs
+        return self._end.wrap_proofs(proofs)
+
+    def _limit_end_offsets(self, offsets: dict[str, int], polled_at_ms: int) -> None:
+        for number, name in self._owned.items():
+            if name in offsets and number not in self._monitor.unavailable:
+                is_stable = not self._monitor.transactions[number].has_open_transaction
+                query_offset = partial(self._monitor.query_offset, number)
+                self._end.record_poll(name, offsets[name], polled_at_ms if is_stable else None, query_offset)
+        offsets |= {name: self._end.limit_offset(name, offset) for name, offset in offsets.items()}
 
     def _resolve_deferred_start(self, partition: str, number: int) -> None:
         position = self._deferred_starts.pop(partition)

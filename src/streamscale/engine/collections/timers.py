@@ -5,8 +5,7 @@ from typing import Any
 
 from streamscale.engine.collections.subkeys import TIMER_PREFIX, decode_integer, encode_integer
 from streamscale.engine.collections.tree import PageTree
-
-_MAX_TIME_MS = 2**57  # A later time has no position in the order of records.
+from streamscale.graph.watermark import END_OF_TIME_MS
 
 
 class TimerSet(MutableSet[int]):
@@ -38,7 +37,7 @@ class TimerSet(MutableSet[int]):
         return f"TimerSet({list(self)})"
 
     def add(self, value: int) -> None:
-        if not -_MAX_TIME_MS < value < _MAX_TIME_MS:
+        if not -END_OF_TIME_MS < value < END_OF_TIME_MS:
             raise ValueError(f"a timer's time is {value}; expected milliseconds since 1970")
         self._tree.put_value(self._encode_time(value), b"")
         if (first_ms := self._get_first_ms()) is None or value < first_ms:

@@ -52,6 +52,7 @@ class KeyContext(msgspec.Struct, Generic[State], gc=False):
     timer_ms: int | None = None  # an event time at which on_timer runs for this key
     time_ms: int = 0  # the event time of the current record or timer; read-only
     processing_time_ms: int = 0  # the time of the current processing timer, or else the clock at the epoch's start
+    _input_end_ms: int = NO_TIMER_MS
     _pages: PageCache | None = None
     _key_index: int = 0
     _tree: PageTree | None = None  # None for a key without a KeyHeader
@@ -59,6 +60,11 @@ class KeyContext(msgspec.Struct, Generic[State], gc=False):
 
     def __repr__(self) -> str:
         return f"KeyContext(key={self.key!r}, state={self.state!r}, timer_ms={self.timer_ms}, time_ms={self.time_ms})"
+
+    @property
+    def has_input_ended(self) -> bool:
+        """Whether time_ms is after the last record of a bounded input. A periodic timer must then stop."""
+        return self.time_ms > self._input_end_ms
 
     @property
     def timers(self) -> TimerSet:
@@ -152,9 +158,7 @@ class StateType:
 class KeyStates:
     """The contexts of a BatchState's keys. See open_key_states."""
 
-    def __init__(
-        self, state_type: StateType, state: BatchState, on_error: ErrorPolicy, processing_time_ms: int
-    ) -> None:
+    def __init__(self, state_type: StateType, state: BatchState, on_error: ErrorPolicy, step: OperatorStep) -> None:
         self.batch_state = state
         self.contents = read_patched_values(state, VALUE_COLUMN)
         # Otherwise the store changes only in write_contexts.
@@ -170,7 +174,8 @@ class KeyStates:
             state_type.is_timed and any(map(bytes.startswith, self.contents, repeat(KEY_HEADER_PREFIX)))
         )
         values = repeat(None) if has_headers else state_type.codec.decode_values(self.contents)
-        fields = timers_ms, repeat(0), repeat(processing_time_ms), repeat(self._pages), count()
+        end_ms = NO_TIMER_MS if step.watermark.input_end_ms is None else step.watermark.input_end_ms
+        fields = timers_ms, repeat(0), repeat(step.processing_time_ms), repeat(end_ms), repeat(self._pages), count()
         self.contexts: list[KeyContext[Any]] = list(map(KeyContext, state.keys.tolist(), values, *fields))
         for context, content in zip(self.contexts, self.contents, strict=True) if has_headers else ():
             self._decode_context(context, content)
@@ -278,7 +283,7 @@ def open_key_states(
     """Use the contexts only within the block."""
     try:
         start_s = time.monotonic()
-        states = KeyStates(state_type, state, on_error, step.processing_time_ms)
+        states = KeyStates(state_type, state, on_error, step)
         read_s = time.monotonic() - start_s
         yield states
         if not state_type.collection and sum(map(len, states.contents)) >= _LARGE_VALUE_BYTES * len(state):

@@ -17,6 +17,7 @@ from streamscale.engine.operators.batch_state import (
 from streamscale.engine.operators.key_calls import KeyCalls, TimerChangedError, create_key_calls
 from streamscale.engine.operators.key_states import (
     NO_TIMER_FUNCTION,
+    NO_TIMER_MS,
     KeyContext,
     RecordFunction,
     StateType,
@@ -31,13 +32,15 @@ from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.state.values import split_by_size
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys
-from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark
+from streamscale.graph.watermark import END_OF_TIME_MS, NO_WATERMARK_MS, Watermark
 from streamscale.records.batch import Array, Batch, Key, build_keys
 from streamscale.records.ordering import OrderedBatch, concatenate_ordered, order_fired_records
 
 # The keys whose processing timers one worker fires in one epoch, so that a burst does not hold up a checkpoint.
 MAX_PROCESSING_KEY_COUNT = 20_000
 _PROCESSING_LOOKAHEAD_MS = 60_000  # An idle job runs an epoch more often than that.
+# The timers that one key's timers may set after the end of the input. Without a limit, the job might never finish.
+MAX_FINAL_TIMER_COUNT = 1000
 
 
 class _TimerCalls:
@@ -177,8 +180,11 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         super().__init__(function, state_type, on_error)
         self._on_timer = self._wrap_timer_function(on_timer)
         self._on_processing_timer = self._wrap_timer_function(on_processing_timer)
+        self._final_timer_counts: dict[Key, int] = {}  # by key: how many more may fire after the end of the input
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
+        for key in records.batch.keys.tolist() if self._final_timer_counts else ():
+            self._final_timer_counts.pop(key, None)
         try:
             return super().process_records(records, step)
         except TimerChangedError as error:
@@ -186,9 +192,11 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
             return super().process_records(error.records, step)
 
     def fire_processing_timers(self, step: OperatorStep, max_part_bytes: int) -> OrderedBatch | None:
-        """Emit what is due at step.processing_time_ms. It follows fire_due."""
-        rows = self.store.open_due_index(PROCESSING_DUE_COLUMN).find_rows(Watermark(step.processing_time_ms))
-        if len(rows) > MAX_PROCESSING_KEY_COUNT:
+        """Emit what is due at step.processing_time_ms, or everything once the input has ended. It follows fire_due."""
+        has_ended = step.watermark.input_end_ms is not None
+        watermark = Watermark(END_OF_TIME_MS if has_ended else step.processing_time_ms)
+        rows = self.store.open_due_index(PROCESSING_DUE_COLUMN).find_rows(watermark)
+        if len(rows) > MAX_PROCESSING_KEY_COUNT and not has_ended:  # A later epoch's results could then be late.
             rows = rows[self.store.read(PROCESSING_DUE_COLUMN, rows).argsort()[:MAX_PROCESSING_KEY_COUNT]]
         parts = split_by_size(self.store.measure_rows(rows), max_part_bytes) if len(rows) else []
         return concatenate_ordered([self._fire_processing_entries(open_rows(self, rows[part]), step) for part in parts])
@@ -235,14 +243,21 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
     def _fire_processing_entries(self, state: BatchState, step: OperatorStep) -> OrderedBatch:
         """The results have the first event time that is not late, or the clock's time if there is no watermark."""
         watermark_ms, fired = step.watermark.current.time_ms, _TimerCalls()
+        # On its way from NO_WATERMARK_MS, a watermark can take a limited step.
+        result_ms = step.processing_time_ms if watermark_ms < NO_WATERMARK_MS // 2 else watermark_ms + 1
+        if step.watermark.input_end_ms is not None:
+            result_ms = max(watermark_ms + 1, step.watermark.input_end_ms)
         outputs_by_key: list[list[list[Any]]] = []
         with state, open_key_states(self.state_type, state, self.on_error, step) as states:
             calls = create_key_calls(self.on_error, states, None, step)
             for key_index, context in enumerate(states.contexts):
-                context.time_ms = step.processing_time_ms if watermark_ms == NO_WATERMARK_MS else watermark_ms + 1
+                context.time_ms = result_ms
                 fired.add_timer(context)
                 outputs_by_key.append(outputs := [])
-                for time_ms in _iterate_due_times(context, find_processing_due_ms, step.processing_time_ms):
+                times_ms = _iterate_due_times(context, find_processing_due_ms, step.processing_time_ms)
+                if step.watermark.input_end_ms is not None:
+                    times_ms = _iterate_final_processing_times(calls, key_index)
+                for time_ms in times_ms:
                     context.processing_timers.discard(time_ms)
                     calls.confirm_changes(key_index)
                     context.processing_time_ms = time_ms
@@ -256,10 +271,34 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
     def _call_timer(self, calls: KeyCalls, key_index: int) -> list[Any]:
         """A timer precedes an expiry at the same time."""
         context = calls.contexts[key_index]
-        outputs = calls.call_timer(self._on_timer, key_index) if remove_timer(context, context.time_ms) else []
+        outputs = []
+        if remove_timer(context, context.time_ms):
+            outputs = calls.call_timer(self._on_timer, key_index)
+            if context.has_input_ended:
+                self._count_final_timer(context)
         if self.state_type.ttl_ms:
             calls.call_function(self.state_type.expire_state, key_index, None, None)
         return outputs
+
+    def _count_final_timer(self, context: KeyContext[Any]) -> None:
+        count = self._final_timer_counts.pop(context.key, None)
+        if self.state_type.find_due_ms(context) == NO_TIMER_MS:
+            return
+        count = MAX_FINAL_TIMER_COUNT + len(context.timers) if count is None else max(0, count - 1)
+        self._final_timer_counts[context.key] = count
+        if not count:
+            raise ValueError(
+                f"the timers of key {context.key!r} have set {MAX_FINAL_TIMER_COUNT} more timers after the end of the "
+                "input, so the job cannot finish; set no periodic timer once context.has_input_ended is true"
+            )
+
+
+def _iterate_final_processing_times(calls: KeyCalls, key_index: int) -> Iterator[int]:
+    """Yield each processing timer that the key has at the end of the input. Those that they set are dropped."""
+    context = calls.contexts[key_index]
+    yield from (time_ms for time_ms in list(context.processing_timers) if time_ms in context.processing_timers)
+    context.processing_timers.clear()
+    calls.confirm_changes(key_index)
 
 
 def _iterate_due_times(

@@ -51,6 +51,8 @@ class SinkFlusher:
 
     def start_final_flush(self) -> None:
         self._final_sinks, self._due_times_s = set(self._sinks), dict.fromkeys(self._sinks, 0.0)
+        if not self._sinks:
+            self._report_buffering(False)
 
     def poll_flushes(self) -> float:
         """Start and finish the flushes that are due. Return the monotonic time of the next call."""

@@ -39,7 +39,7 @@ from streamscale.engine.sources.partition import (
 from streamscale.engine.sources.series import read_in_series_order
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
-from streamscale.protocol.worker import IdleRule, SourceTime
+from streamscale.protocol.worker import NO_WATERMARK_MS, IdleRule, SourceTime
 from streamscale.records.batch import Array
 from streamscale.records.ordering import (
     MAX_MERGE_TIME_MS,
@@ -304,6 +304,9 @@ class SourceReader:
         self._reported_ms = report.active_ms
         if self._is_listing_late and report.active_ms is not None and self._discovery.reported_ms is not None:
             report.active_ms = min(report.active_ms, self._discovery.reported_ms)
+        if self._has_ended():
+            times_ms = [each.max_time_ms for each in chain(self.partitions, self._tombstones)]
+            report.end_ms = max(times_ms, default=NO_WATERMARK_MS)
         return report
 
     def get_unread_since_s(self) -> float | None:
@@ -348,6 +351,10 @@ class SourceReader:
         arrived_offsets, partition.arrived_offsets = partition.arrived_offsets, 0
         return self._estimate_reported_records(arrived_offsets, partition)
 
+    def _has_ended(self) -> bool:
+        is_listed = self._discovery.time_s > 0
+        return is_listed and self._source.has_final_end_offsets() and self.get_unread_since_s() is None
+
     def _find_max_watermark_ms(self) -> int | None:
         """A partition that this epoch cannot read holds the watermark through ReaderSteps.discovery_limit_ms."""
         return self._times.find_max_watermark_ms([each for each in self.partitions if each.offset is not None])
@@ -370,7 +377,7 @@ class SourceReader:
     def _find_backlog_jump_ms(self, latest: MergePosition) -> int | None:
         """Return the first unconfirmed jump in or just after a backlog, unless it is ahead of the clock."""
         input_age_s = time.time() - max(latest, self._latest).merge_key[0] / 1000
-        if not self._jump_wait.is_allowed(time.monotonic(), input_age_s):
+        if self._source.has_final_end_offsets() or not self._jump_wait.is_allowed(time.monotonic(), input_age_s):
             return None
         jumps_ms = [each.find_pending_jump_ms() for each in self._times.list_active_series(self.partitions)]
         return min([each for each in jumps_ms if each and each <= time.time() * 1000], default=None)

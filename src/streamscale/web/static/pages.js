@@ -36,7 +36,7 @@ function isUnhealthy(job) {
 
 function getProblemRank(job) {
   const index = PROBLEM_CONDITIONS.indexOf(getCondition(job));
-  return index >= 0 ? index : PROBLEM_CONDITIONS.length + (job.state === "cancelled");
+  return index >= 0 ? index : PROBLEM_CONDITIONS.length + ["cancelled", "finished"].includes(job.state);
 }
 
 function createBanner(key, tone, text) {

@@ -1,7 +1,8 @@
 """The watermarks of one attempt. An operator's follows its own inputs, and never decreases. No I/O.
 
 Before an operator passes an idle input, that input's windows and timers up to there are flushed: they fire although
-their sources have not reached them. Otherwise their results would be late.
+their sources have not reached them. Otherwise their results would be late. Once all sources of an operator have
+ended, it is flushed completely. Its watermark stops near its last result, so the job can continue with later input.
 """
 
 from collections.abc import Callable, Iterable
@@ -14,7 +15,7 @@ from streamscale.cluster.coordinator.event_time.ceilings import FiringCeiling
 from streamscale.cluster.coordinator.event_time.firing import FiringSchedule
 from streamscale.cluster.coordinator.event_time.idleness import SourceActivity
 from streamscale.graph.spec import JobGraph
-from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark, Watermarks
+from streamscale.graph.watermark import END_OF_TIME_MS, NO_WATERMARK_MS, Watermark, Watermarks
 from streamscale.protocol.worker import (
     DueRange,
     EpochDone,
@@ -93,6 +94,15 @@ class WatermarkTracker:
         }
         self._origins = self._find_origins()
         self._committed_at_s = committed.checkpoint_time_s  # until the first epoch is planned
+        self._input_ends_ms: dict[str, int] = {}  # by operator whose sources have all ended
+        self._has_ended = False  # whether all sources of the job have
+        self.is_drained = False  # whether the latest epoch left no input, window or timer
+
+    @property
+    def is_flushing(self) -> bool:
+        """Whether an operator's input has ended, and the job has work left that no record announces."""
+        has_results = any(self._schedules[name].get_next_due_ms() <= END_OF_TIME_MS for name in self._input_ends_ms)
+        return has_results or self._has_ended
 
     def plan_epoch(
         self, get_firing_limit: Callable[[str], int], now_s: float, running_epoch_count: int = 0
@@ -114,10 +124,13 @@ class WatermarkTracker:
                 input_ms = schedule.watermark.complete_time_ms
             if (flush_ms := flush_times_ms.get(name, NO_WATERMARK_MS)) > input_ms:
                 until_ms = int(min([flush_ms, *(complete_times_ms[each] for each in origins)]))
+                input_ms = max(input_ms, min(until_ms, self._input_ends_ms.get(name, input_ms)))
                 input_ms = schedule.get_flush_input_ms(input_ms, until_ms)
             planned[name] = schedule.plan_epoch(input_ms, get_firing_limit(name), input_time_s)
             if schedule.has_timers and flush_ms > schedule.input_ms:  # Workers report only the timers near input_ms.
                 planned[name] = msgspec.structs.replace(planned[name], input_ms=flush_ms)
+            if name in self._input_ends_ms:
+                planned[name] = msgspec.structs.replace(planned[name], input_end_ms=self._input_ends_ms[name])
             if ceiling := self._ceilings.get(name):
                 watermark = ceiling.plan_epoch(get_firing_limit(name), name == firing_name, running_epoch_count)
                 lookahead_ms = ceiling.lookahead_ms
@@ -168,6 +181,7 @@ class WatermarkTracker:
         if not self._schedules.keys() <= total.due_ranges.keys():
             self._schedules = {name: each for name, each in self._schedules.items() if name in total.due_ranges}
             self._origins = self._find_origins()
+        self._record_input_ends(start, total)
         if not self._schedules:
             return
         self._backlogged_origins = {name for name, origin in total.origins.items() if origin.backlog_count}
@@ -227,6 +241,18 @@ class WatermarkTracker:
         """Return for how long beyond max_delay_s a slower input has kept a record in sort_by_time."""
         return max([min(each.delay_ms / 1000, now_s - each.since_s) for each in self._holds.values()], default=0.0)
 
+    def _record_input_ends(self, start: StartEpoch, total: EpochDone) -> None:
+        ends_ms = {name: each.end_ms for name, each in total.source_times.items() if each.end_ms is not None}
+        self._input_ends_ms = {
+            name: max(ends_ms[source] for source in self._upstream_sources[name])
+            for name in (self._schedules if ends_ms else ())
+            if self._upstream_sources[name] <= ends_ms.keys()
+        }
+        self._has_ended = ends_ms.keys() >= set(self._graph.sources)
+        self.is_drained = self._has_ended and not any(
+            ranges or start.watermarks[name].input_end_ms is None for name, ranges in total.due_ranges.items()
+        )
+
     def _update_hold(self, operator: str, input_ms: int, ranges: list[DueRange], now_s: float) -> None:
         first_ms = min([each.first_ms for each in ranges if each.first_ms > input_ms], default=None)
         previous, latest_ms = self._holds.pop(operator, None), self._get_latest_ms(operator)
@@ -266,7 +292,7 @@ class WatermarkTracker:
 
     def _find_flush_times_ms(self) -> dict[str, int]:
         """Return, for each operator that is idle for one below it, the watermark of the latter's other inputs."""
-        times_ms: dict[str, int] = {}
+        times_ms = dict.fromkeys(self._input_ends_ms, END_OF_TIME_MS)
         for name in reversed(self._schedules):
             if name not in times_ms and self._graph.operators_by_name[name].kind != "window":
                 continue  # A flush can make records late, and only a window at or below this operator drops a result.

@@ -61,6 +61,16 @@ class JobRecords:
     async def clear_rescale(self, name: str, rescale: RescaleRecord) -> None:
         await self.update_record(name, lambda record: clear_request(record, rescale) or record)
 
+    async def mark_finished(self, finished: JobRecord) -> None:
+        """Stop the job, unless a user has changed its record since finished."""
+
+        def stop_job(record: JobRecord) -> JobRecord:
+            if (record.job_id, record.change_count) != (finished.job_id, finished.change_count) or record.is_finished:
+                return record
+            return msgspec.structs.replace(record, desired_state="cancelled", is_finished=True, manual_parallelism=None)
+
+        await self.update_record(finished.name, stop_job)
+
     async def update_record(self, name: str, transform: Callable[[JobRecord], JobRecord | None]) -> None:
         """Apply an idempotent transform to the record, if it exists. A result of None deletes it."""
         while entry := await self._read_entry(name):

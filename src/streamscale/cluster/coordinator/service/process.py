@@ -231,6 +231,8 @@ class _Service:
             self._runners[shard][0].has_commits.set()
         while instructions.ended_rescales:
             self._tasks.create_task(self._records.clear_rescale(*instructions.ended_rescales.popitem()))
+        while instructions.finished_jobs:
+            self._tasks.create_task(self._records.mark_finished(instructions.finished_jobs.popitem()[1]))
         if instructions.changed_jobs:
             self._send_summaries(sorted(instructions.changed_jobs))
             instructions.changed_jobs.clear()
