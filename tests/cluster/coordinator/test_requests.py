@@ -2,6 +2,7 @@ from unittest import mock
 
 import pytest
 
+from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.coordinator.workers import WorkerSet
 from tests.cluster.coordinator.simulation.cluster import run_checked_job
 from tests.cluster.coordinator.test_job import INITIAL_PLACEMENT, LARGER_PLACEMENT
@@ -27,3 +28,13 @@ def test_agents_are_told_whether_a_request_is_required(cluster, is_required):
     with mock.patch.object(WorkerSet, "start_workers", autospec=True, side_effect=WorkerSet.start_workers) as start:
         cluster.run_rescale(LARGER_PLACEMENT, is_required=is_required)
     assert start.call_args.args[-1] == is_required
+
+
+def test_new_workers_reserve_the_measured_memory(cluster):
+    loads = dict.fromkeys(LARGER_PLACEMENT, SubtaskLoad(0.01, 0, worker_memory_bytes=25 << 20))
+    old_slots = set(cluster.get_workers())
+    with mock.patch.object(WorkerSet, "start_workers", autospec=True, side_effect=WorkerSet.start_workers) as start:
+        cluster.run_rescale(LARGER_PLACEMENT, loads=loads)
+    reservations = start.call_args.args[3]
+    new_slots = set(cluster.get_workers()) - old_slots
+    assert {reservations[slot.node_id][slot.index].memory_bytes for slot in new_slots} == {25 << 20}

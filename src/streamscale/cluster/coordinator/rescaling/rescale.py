@@ -235,5 +235,5 @@ def _estimate_loads(context: JobContext, request: RescaleRequest) -> dict[str, S
     for group, slots in request.placement.items():
         load = request.loads.get(group, SubtaskLoad())
         measured_bytes = context.measurements.state_bytes.get(group, 0) // len(slots)
-        loads[group] = SubtaskLoad(load.cpu, max(load.state_bytes, measured_bytes))
+        loads[group] = msgspec.structs.replace(load, state_bytes=max(load.state_bytes, measured_bytes))
     return loads
