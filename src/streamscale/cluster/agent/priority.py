@@ -27,9 +27,16 @@ async def lower_worker_priority(
         await asyncio.sleep(_INTERVAL_S)
 
 
+def list_thread_ids(pid: int) -> list[int]:
+    """Return an empty list if the process has exited."""
+    with suppress(OSError):
+        return list(map(int, os.listdir(f"/proc/{pid}/task")))
+    return []
+
+
 def _lower_threads(pid: int, niceness: int) -> None:
     """With SCHED_BATCH, a worker that the agent wakes does not take its core."""
-    with suppress(OSError):  # The process or the thread has exited.
-        for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
+    for thread_id in list_thread_ids(pid):
+        with suppress(OSError):  # The thread has exited.
             os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
             os.sched_setscheduler(thread_id, os.SCHED_BATCH, os.sched_param(0))

@@ -13,6 +13,7 @@ import structlog
 
 from streamscale.cluster.agent.condition import NodeCondition
 from streamscale.cluster.agent.coordinator_links import CoordinatorLinks
+from streamscale.cluster.agent.core_affinity import protect_busy_workers
 from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.node import Node
@@ -81,6 +82,7 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
                     )
                 )
                 tasks.create_task(lower_worker_priority(node.list_workers, fork_client.server_pid, capacity.slot_count))
+                tasks.create_task(protect_busy_workers(node.list_workers))
                 tasks.create_task(_send_heartbeats(node, condition, links))
                 tasks.create_task(node.host_speed.run(lambda: bool(node.list_workers())))
                 await terminating.wait()

@@ -30,4 +30,6 @@ class CorePinner:
             for pid in pids_by_group[group]:
                 with suppress(ProcessLookupError, psutil.NoSuchProcess):
                     for thread in psutil.Process(pid).threads():
-                        os.sched_setaffinity(thread.id, cores)
+                        # An agent confines some of its workers further.
+                        if not os.sched_getaffinity(thread.id).issubset(cores):
+                            os.sched_setaffinity(thread.id, cores)
