@@ -68,3 +68,16 @@ def test_thousands_of_new_jobs_request_few_nodes():
         loop.update_job(JobView(f"job-{index}", GRAPH, JobSettings()), 0.0)
     assert get_total_slots(loop.jobs["job-0"].demand) == pytest.approx(0.2)
     assert loop.plan_cycle([], 0.0).node_request_count <= 25
+
+
+def test_small_rises_of_many_jobs_add_up_to_an_overload():
+    cluster = start_cluster({f"job-{index}": (1, 0.03) for index in range(60)})
+    for index in range(400):
+        cluster.submit_job(f"small-{index}", 1, 0.0004)
+    set_worker_memory(cluster, 1 << 20)
+    cluster.run_cycles(5)
+    assert len(cluster.nodes) == 1
+    for index in range(400):
+        cluster.set_decision(f"small-{index}", 1, 0.002)
+    cluster.run_cycles(3 * STARTUP_S)
+    assert len(cluster.nodes) == 2

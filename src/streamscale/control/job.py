@@ -359,7 +359,8 @@ class ManagedJob:
 
 
 def _are_slots_close(first: float, second: float) -> bool:
-    return math.isclose(first, second, rel_tol=LOAD_TOLERANCE, abs_tol=0.002)
+    """The loads of a node's hundreds of jobs change together, so their errors add up."""
+    return math.isclose(first, second, rel_tol=LOAD_TOLERANCE, abs_tol=0.0001)
 
 
 def _are_hot_slots_close(first: dict[Slot, float], second: dict[Slot, float]) -> bool:

@@ -26,6 +26,8 @@ _MAX_SAMPLED_KEY_COUNT = 1024
 _MIN_HOT_KEY_BUSY_FRACTION = 0.2
 _MIN_LARGE_KEY_GROUP_RECORD_COUNT = 4  # fewer slow records share a key group by chance
 _MAX_CHARGE_INTERVAL_S = 5.0
+# What each worker of a crowded node costs its agent and the kernel, in cores. See journal/crowded-nodes.md.
+_NODE_OVERHEAD_LOAD = 0.0006
 
 
 class Meter:
@@ -68,7 +70,8 @@ class Meter:
         """Count the process's CPU time outside of tasks as the first operator's. It is a third of a small job's."""
         now_s, overhead_s = time.monotonic(), time.process_time() - sum([each.cpu_s for each in self.counters.values()])
         if now_s < self._charged_at_s + _MAX_CHARGE_INTERVAL_S:
-            next(iter(self.counters.values())).busy_s += max(0.0, overhead_s - self._overhead_s)
+            node_overhead_s = _NODE_OVERHEAD_LOAD * (now_s - self._charged_at_s)
+            next(iter(self.counters.values())).busy_s += max(0.0, overhead_s - self._overhead_s) + node_overhead_s
         self._overhead_s, self._charged_at_s = overhead_s, now_s
 
     def build_metrics(
