@@ -22,6 +22,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Keeping one controller responsive with thousands of jobs](controller-scale.md)
 - [What the controller stores, and what it believes](controller-state.md)
 - [Telling demand from incidents](demand-and-incidents.md)
+- [Why jobs were late on crowded nodes](crowded-nodes.md)
 - [What a deployment does to stored data](deployments.md)
 - [Independent design review](design-review.md)
 - [Dead state on a nearly full disk](disk-quota.md)

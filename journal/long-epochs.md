@@ -110,7 +110,7 @@ It does not yet. In one run on up to 36 machines of 4 cores, with a day of 20 mi
 | Store requests, relative to the nodes' cost | 22%, by the report; MinIO counted 394 PUTs and LISTs a second at night | | 15% |
 
 The fleet fell to 9 nodes at night, and made 3,388 migrations. Agents refused 1,540 reservations for memory, nearly all from the evening to the early morning.
-In the last 140 s over 100 jobs were late, and the fleet grew to 36 nodes for a rate that 22 had carried at the start. Neither cause was traced.
+In the last 140 s over 100 jobs were late, and the fleet grew to 36 nodes for a rate that 22 had carried at the start. [Crowded nodes](crowded-nodes.md) traces both.
 
 ## Store requests
 

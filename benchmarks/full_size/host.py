@@ -13,7 +13,7 @@ from streamscale.cluster.server_process import ServerProcess
 from streamscale.scenario.reader import read_scenario
 
 SAMPLE_INTERVAL_S = 4.0
-MAX_LOG_BYTES = {"control": 20_000_000, "coordinator": 3_000_000, "agent": 100_000, "store": 20_000}
+MAX_LOG_BYTES = {"control": 40_000_000, "coordinator": 3_000_000, "agent": 100_000, "store": 20_000}
 COORDINATORS_PER_HOST = 4
 TRACE_NAME, ROLE_NAME = "trace", "role"
 
@@ -80,6 +80,7 @@ def run_host(options):
     environment = build_tracing_environment(directory / TRACE_NAME)
     if not plan.is_traced:
         environment = {"PYTHONPATH": str(Path(__file__).resolve().parents[2])}
+    environment["MINIO_PROMETHEUS_AUTH_TYPE"] = "public"
     (directory / ROLE_NAME).write_text(role)
     processes = {
         name: ServerProcess(
@@ -87,7 +88,9 @@ def run_host(options):
         )
         for name, command in commands.items()
     }
-    sampler, running_names = HostSampler(options.host, role, directory), set(processes)
+    ports = [port for port, _ in plan.list_store_servers(options.host)] if role == "store" else []
+    sampler = HostSampler(options.host, role, directory, [f"http://{options.host}:{port}" for port in ports])
+    running_names = set(processes)
     while True:
         append_events(directory / TRACE_NAME, [("host", sampler.take_sample())])
         for name in sorted(running_names):

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -69,7 +70,13 @@ def test_fleet_on_several_hosts_is_checked_and_analyzed(tmp_path, capsys):
     assert report["job_count"] == 12 and report["events_appended"] > 1000
     assert not any(report["violations"].values())
     run_command("analyze-fleet", tmp_path / "results")
-    assert "Mean nodes: 1.0" in capsys.readouterr().out
+    output = capsys.readouterr().out
+    assert "Mean nodes: 1.0" in output and "bench: 0.0 puts" not in output
+    times_s = {"start_s": 4, "end_s": 9, "input_wait_s": 3, "checkpoint_s": 6, "log_s": 0.1}
+    report["late_episodes"] = [{"job": "small-7", "shard": "", "node_ids": [agent], "rescale_reason": "", **times_s}]
+    (tmp_path / "results" / control / "report.json").write_text(json.dumps(report))
+    run_command("analyze-fleet", tmp_path / "results")
+    assert re.search(rf"small-7 \| [a-z ]+ \| {agent} \| 3.0 \+ 6.0 \+ 0.1", capsys.readouterr().out)
 
 
 def test_run_on_several_hosts_is_checked_and_analyzed(tmp_path, capsys):

@@ -16,6 +16,7 @@ from streamscale.errors import InvalidInputError
 from streamscale.logs import configure_logging
 from streamscale.scenario.bench.cluster import BenchCluster, start_local_cluster
 from streamscale.scenario.bench.faults import needs_local_cluster
+from streamscale.scenario.bench.late_episodes import list_late_episodes
 from streamscale.scenario.bench.pinning import CorePinner
 from streamscale.scenario.bench.progress import ProgressDisplay
 from streamscale.scenario.bench.results import build_measurements
@@ -92,7 +93,10 @@ def _execute_run(
 
 def _evaluate_run(run: BenchRun, display: ProgressDisplay) -> Report:
     display.show_phase("Comparing all committed output with a sequential run")
-    return build_report(run.scenario, build_measurements(run)) | {"start_time_s": run.timer.start_time_s}
+    start_time_s = run.timer.start_time_s
+    episodes = list_late_episodes(run.traces, run.shards, run.scenario.table.freshness_target_s, start_time_s)
+    details = {"start_time_s": start_time_s, "late_episodes": list(map(dataclasses.asdict, episodes))}
+    return build_report(run.scenario, build_measurements(run)) | details
 
 
 def _copy_logs(source: Path, destination: Path) -> None:

@@ -45,7 +45,7 @@ MAX_START_MARGIN_S = 10.0
 DRAIN_STALL_TIMEOUT_S = 90.0
 THREAD_COUNT = 16
 # Progress is sampled for this many jobs a second, so that the threads which follow the logs get the GIL.
-SAMPLED_JOBS_PER_S = 1000
+SAMPLED_JOBS_PER_S = 250
 
 
 @contextmanager

@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from streamscale.checkpoint.manifest import JobCommit, RescaleRecord
+from streamscale.graph.assignment import get_node_ids
 from streamscale.scenario.checker.job_checker import SourcePositions
 from streamscale.scenario.checker.log_checker import CheckpointDigest, digest_checkpoint
 from streamscale.scenario.checker.ownership import count_shared_key_groups
@@ -21,6 +22,9 @@ class JobTrace:
         self.job = job
         self.checkpoints: list[CheckpointDigest] = []
         self.parallelisms: list[dict[str, int]] = []  # of each deployment, by forward group
+        self.node_ids: list[tuple[float, set[str]]] = []  # of each deployment, with its Unix time
+        # Of each commit that advanced an offset: the Unix times at which its checkpoint began and was submitted.
+        self.checkpoint_times_s: list[tuple[float, float]] = []
         self.rescales: dict[str, RescaleRecord] = {}
         self.shared_key_group_count = 0
         self._duration_s = duration_s
@@ -38,12 +42,14 @@ class JobTrace:
             self.rescales[commit.rescale.rescale_id] = commit.rescale
         if commit.deployment and commit.deployment.assignment.placement:
             self.parallelisms.append(commit.deployment.assignment.get_parallelism())
+            self.node_ids.append((commit.time_s, get_node_ids(commit.deployment.assignment.placement)))
         if commit.checkpoint:
             self.checkpoints.append(digest_checkpoint(commit.checkpoint))
             self.shared_key_group_count += count_shared_key_groups(commit.checkpoint)
             self._positions.apply_checkpoint(commit.checkpoint)
             offsets = self._copy_offsets()
             if any((offsets[name] != previous).any() for name, previous in self._advances[-1][1].items()):
+                self.checkpoint_times_s.append((commit.checkpoint.cut_time_s, commit.time_s))
                 self._advances.append((time_s, offsets))
 
     def count_appended(self, time_s: float) -> int:
@@ -60,6 +66,11 @@ class JobTrace:
         advances = self._advances[:]
         indexes = np.searchsorted([seen_s for seen_s, _ in advances], times_s, "right") - 1
         return np.maximum(0, times_s - self._get_oldest_uncovered_times(advances)[indexes])
+
+    def get_commit_times(self) -> tuple[Floats, Floats]:
+        """For each of checkpoint_times_s, return the oldest uncovered event's append time, and when it was seen."""
+        advances = self._advances[:]
+        return self._get_oldest_uncovered_times(advances)[:-1], np.array([seen_s for seen_s, _ in advances[1:]])
 
     def get_commit_gaps(self, end_s: float) -> tuple[Floats, Floats]:
         """Return the start and end of each gap between commits that advance the source position.
