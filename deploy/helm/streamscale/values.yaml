@@ -3,6 +3,7 @@ image: ""              # built from the Dockerfile, plus the libraries that your
 metadata: ""           # etcd://HOST:PORT,HOST:PORT[/NAMESPACE], or etcds:// for TLS
 store: ""              # s3://BUCKET/PREFIX
 credentialsSecret: ""  # a Secret with the files of `streamscale certificates`
+nodeCredentialsSecret: ""  # one with those of `streamscale token node`, which agents and coordinators then get instead
 
 environmentSecret: ""  # a Secret whose keys become variables of every role, such as AWS_* and STREAMSCALE_ETCD_*
 imagePullSecrets: []

@@ -22,4 +22,4 @@ def run_certificates(arguments: argparse.Namespace) -> None:
     from streamscale.transport.certificates import create_certificates
 
     create_certificates(arguments.directory, arguments.host)
-    print(f"Created {arguments.directory}. Copy it to every host, and keep it private: it allows running code there.")
+    print(f"Created {arguments.directory}. Keep it private: it allows running code on every node.")

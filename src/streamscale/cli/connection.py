@@ -2,6 +2,7 @@
 
 import argparse
 import os
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -11,6 +12,7 @@ from streamscale.transport.urls import parse_http_url
 
 if TYPE_CHECKING:
     from streamscale.cluster.client import ClusterClient
+    from streamscale.transport.credentials import Credentials
 
 
 def add_directory_argument(parser: argparse._ActionsContainer) -> None:
@@ -36,7 +38,7 @@ def add_connection_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DIRECTORY",
         type=Path,
         default=os.environ.get("STREAMSCALE_CREDENTIALS"),
-        help="the credentials for --controller (default: $STREAMSCALE_CREDENTIALS, or the local cluster's)",
+        help="a team's credentials, or those for --controller (default: $STREAMSCALE_CREDENTIALS, or local ones)",
     )
 
 
@@ -56,17 +58,29 @@ def create_client(arguments: argparse.Namespace) -> "ClusterClient":
     from streamscale.cluster.client import ClusterClient
     from streamscale.cluster.processes import ClusterDirectory, is_locked
     from streamscale.transport.credentials import load_credentials
+    from streamscale.transport.tokens import get_token_kind
 
     directory = ClusterDirectory(arguments.directory)
     if arguments.controller:
         urls = [_validate_url(url.strip().rstrip("/")) for url in arguments.controller.split(",")]
-        return ClusterClient(lambda: urls, load_credentials(arguments.credentials or directory.credentials))
+        return ClusterClient(lambda: urls, find_credentials(arguments))
     if not is_locked(directory.owner_lock):
         raise ClusterUnavailableError(
             f"no cluster is running in {directory.root.absolute()}; "
             "start one with `streamscale up`, or pass --directory or --controller"
         )
-    return ClusterClient(directory.read_controller_urls, load_credentials(directory.credentials))
+    credentials = load_credentials(directory.credentials)
+    with suppress(InvalidInputError):  # Other credentials are for another cluster.
+        if get_token_kind((given := find_credentials(arguments)).token) == "team":
+            credentials = given
+    return ClusterClient(directory.read_controller_urls, credentials)
+
+
+def find_credentials(arguments: argparse.Namespace) -> "Credentials":
+    from streamscale.cluster.processes import ClusterDirectory
+    from streamscale.transport.credentials import load_credentials
+
+    return load_credentials(arguments.credentials or ClusterDirectory(arguments.directory).credentials)
 
 
 def _validate_url(url: str) -> str:

@@ -14,6 +14,7 @@ from streamscale.redaction import reveal_text
 COMMAND_MODULES = (
     "up",
     "submit",
+    "apply",
     "status",
     "read",
     "rollback",
@@ -25,6 +26,8 @@ COMMAND_MODULES = (
     "history",
     "logs",
     "nodes",
+    "teams",
+    "token",
     "dashboard",
     "configure",
     "rescale",

@@ -1,4 +1,4 @@
-"""`streamscale read`: prints a job's committed output as JSON Lines, directly from the checkpoint store."""
+"""`streamscale read`: prints a job's committed output as JSON Lines."""
 
 import argparse
 import sys
@@ -6,10 +6,12 @@ from typing import TYPE_CHECKING
 
 from streamscale.cli.arguments import Subparsers
 from streamscale.cli.connection import add_connection_arguments, create_client
-from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.errors import ClusterUnavailableError
 
 if TYPE_CHECKING:
-    from streamscale.checkpoint.reader import CommitReader
+    from collections.abc import Iterable
+
+    from streamscale.cluster.store_reads import DataFrame
 
 
 def add_parser(subparsers: Subparsers) -> None:
@@ -25,60 +27,32 @@ def add_parser(subparsers: Subparsers) -> None:
 
 
 def run_read(arguments: argparse.Namespace) -> None:
-    from streamscale.checkpoint.reader import CommitReader
-    from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
-    from streamscale.checkpoint.versioning import StoredFormatError
-    from streamscale.storage.base import StoreError
-    from streamscale.storage.factory import open_store
+    from streamscale.cli.job_data import read_job_data
+    from streamscale.cluster.store_reads import OutputRequest
 
-    client = create_client(arguments)
-    location = client.get_output_location(arguments.job)
-    sinks = [operator.name for operator in client.get_job(arguments.job).graph.operators if operator.kind == "sink"]
-    sink = DEAD_LETTER_OUTPUT if arguments.dead_letters else arguments.sink or (sinks[0] if len(sinks) == 1 else None)
-    reader = CommitReader(open_store(location.store_url), location.shard, arguments.job)
-    try:
-        # A sink of earlier code keeps its output.
-        if sink and (arguments.dead_letters or sink in sinks or sink in reader.initial_job.output_counts):
-            _print_output(reader, sink, arguments.follow, arguments.with_metadata)
-        # The sinks of a job from format version 1 are known only from its history.
-        elif (
-            not sink
-            or reader.initial_job.lineage.job_id
-            or not _print_output(reader, sink, False, arguments.with_metadata)
-        ):
-            raise InvalidInputError(f"--sink must name one of the job's sinks: {', '.join(sinks) or 'it has none'}")
-    except (StoreError, StoredFormatError) as error:
-        raise ClusterUnavailableError(f"the output is incomplete: {error}") from error
+    request = OutputRequest(sink=arguments.sink, reads_dead_letters=arguments.dead_letters, follows=arguments.follow)
+    _print_output(read_job_data(create_client(arguments), arguments.job, request), arguments.with_metadata)
 
 
-def _print_output(reader: "CommitReader", sink: str, follow: bool, with_metadata: bool) -> int:
-    """Return the number of parts printed. Report each gap where it occurs, and fail at the end if there was one."""
-    from streamscale.checkpoint.output_stream import EncodedPart, OutputStart, OutputStream
-    from streamscale.checkpoint.reader import OutputGapError
+def _print_output(frames: "Iterable[DataFrame]", with_metadata: bool) -> None:
+    """Report each gap where it occurs, and fail at the end if there was one."""
+    from streamscale.cluster.store_reads import Notice, OutputPart
 
-    part_count = gap_count = 0
-    for item in OutputStream(reader, sink, follow):
-        match item:
-            case EncodedPart(epoch, content):
-                try:
-                    lines = _format_part(epoch, content, with_metadata)
-                except (TypeError, ValueError, RecursionError) as error:
-                    print(f"streamscale: gap in the output: a part of epoch {epoch}: {error}", file=sys.stderr)
-                    gap_count += 1
-                    continue
+    gap_count = 0
+    for frame in frames:
+        if isinstance(frame, OutputPart):
+            try:
+                lines = _format_part(frame.epoch, frame.content, with_metadata)
+            except (TypeError, ValueError, RecursionError) as error:
+                frame = Notice(f"gap in the output: a part of epoch {frame.epoch}: {error}", is_gap=True)
+            else:
                 sys.stdout.buffer.write(lines)
                 sys.stdout.flush()
-                part_count += 1
-            case OutputStart(expired_epoch):
-                print(f"streamscale: the output up to epoch {expired_epoch} is past its retention", file=sys.stderr)
-            case OutputGapError():
-                print(f"streamscale: gap in the output: {item}", file=sys.stderr)
-                gap_count += 1
-            case _:
-                print(f"streamscale: retrying: {item}", file=sys.stderr)
+        if isinstance(frame, Notice):
+            print(f"streamscale: {frame.text}", file=sys.stderr)
+            gap_count += frame.is_gap
     if gap_count:
         raise ClusterUnavailableError(f"the output is incomplete; gaps: {gap_count}")
-    return part_count
 
 
 def _format_part(epoch: int, content: bytes, with_metadata: bool) -> bytes:

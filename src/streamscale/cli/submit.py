@@ -28,16 +28,28 @@ def add_parser(subparsers: Subparsers) -> None:
     parser.add_argument("file", metavar="FILE", type=Path, help="a Python file that defines one Job")
     parser.add_argument("--name", help="the job's name (default: the name in the file)")
     parser.add_argument(
+        "--unset-parameter",
+        action="append",
+        default=[],
+        metavar="NAME",
+        help="remove a parameter, or all with '*'; repeatable",
+    )
+    parser.add_argument("--wait", action="store_true", help="return once the job has finished its bounded input")
+    add_job_arguments(parser)
+    parser.set_defaults(run=run_submit)
+
+
+def add_job_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options that are also the keys of a job in a fleet file."""
+    parser.add_argument(
         "-p",
         "--parameter",
+        dest="parameters",
         type=parse_assignment,
         action="append",
         default=[],
         metavar="NAME=VALUE",
         help="a value for get_context().parameters; repeatable; the job keeps those that are not given",
-    )
-    parser.add_argument(
-        "--unset-parameter", action="append", default=[], metavar="NAME", help="remove one, or all with '*'; repeatable"
     )
     parser.add_argument(
         "--include",
@@ -51,7 +63,6 @@ def add_parser(subparsers: Subparsers) -> None:
         metavar="NAME",
         help="do not ship this module, file or directory; repeatable; replaces the earlier list",
     )
-    parser.add_argument("--wait", action="store_true", help="return once the job has finished its bounded input")
     add_state_arguments(parser)
     parser.add_argument(
         "--static-slots",
@@ -73,7 +84,6 @@ def add_parser(subparsers: Subparsers) -> None:
     )
     add_rescale_mode_argument(parser)
     add_settings_arguments(parser)
-    parser.set_defaults(run=run_submit)
 
 
 def run_submit(arguments: argparse.Namespace) -> None:
@@ -90,7 +100,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
     from streamscale.cluster.submission import SubmitRequest
     from streamscale.submission.program import read_program
 
-    program, settings_patch = read_program(arguments.file, dict(arguments.parameter)), build_settings_patch(arguments)
+    program, settings_patch = read_program(arguments.file, dict(arguments.parameters)), build_settings_patch(arguments)
     client = create_client(arguments)
     while True:
         with redirect_stdout(sys.stderr):  # the file's own output must not corrupt --json
@@ -123,6 +133,8 @@ def run_submit(arguments: argparse.Namespace) -> None:
         print_json(wait_until_finished(client, name) if arguments.wait else detail)
         return
     print(f"Submitted {name}. See `streamscale status` and `streamscale read {name} --follow`.")
+    if previous and detail.version != previous.version:
+        print(f"It replaces version {previous.version}, and continues from its state.")
     if names := [*request.program.files, *request.program.working_files]:
         remainder = f" and {len(names) - MAX_LISTED_FILE_COUNT} more" if len(names) > MAX_LISTED_FILE_COUNT else ""
         print_text(f"Shipped with it: {', '.join(names[:MAX_LISTED_FILE_COUNT])}{remainder}.")

@@ -2,9 +2,10 @@
 
 import http.client
 import ssl
+import struct
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, suppress
 from http import HTTPStatus
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 from urllib.parse import urlsplit
@@ -12,12 +13,14 @@ from urllib.parse import urlsplit
 import msgspec
 
 from streamscale.autoscaler.settings import JobSettings
-from streamscale.cluster import api
+from streamscale.cluster import api, store_reads, team_api
 from streamscale.cluster.connection_pool import ConnectionPool
 from streamscale.errors import ClusterUnavailableError, InvalidInputError, NotFoundError
 from streamscale.graph.spec import validate_name
+from streamscale.team_names import validate_team_name
 from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import Credentials
+from streamscale.transport.tokens import get_token_kind
 
 if TYPE_CHECKING:
     from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
@@ -30,6 +33,10 @@ _ERROR_TYPES: dict[int, type[InvalidInputError]] = {
     HTTPStatus.NOT_FOUND: NotFoundError,
     HTTPStatus.CONFLICT: api.ChangeConflictError,
 }
+
+
+class ReadInterruptedError(ClusterUnavailableError):
+    pass
 
 
 class ClusterClient:
@@ -48,6 +55,10 @@ class ClusterClient:
         self._pool = ConnectionPool(min(ATTEMPT_TIMEOUT_S, timeout_s))
         self.leader_url = ""
         self._accepts_unconfirmed = True  # see api.UNCONFIRMED_HEADER
+
+    @property
+    def has_team_token(self) -> bool:
+        return get_token_kind(self.credentials.token) == "team"
 
     def get_cluster_status(self) -> api.ClusterStatus:
         return self._send_request("GET", "/cluster", api.ClusterStatus)
@@ -81,6 +92,57 @@ class ClusterClient:
         self, name: str, request: "SubmitRequest", verify_job: Callable[[], None] | None = None
     ) -> api.JobDetail:
         return self._send_change("PUT", name, "", api.JobDetail, request, verify_job)
+
+    def preview_submission(self, name: str, request: "SubmitRequest") -> team_api.ChangePreview:
+        return self._send_request("POST", f"{_get_job_path(name)}/preview", team_api.ChangePreview, request)
+
+    def set_options(self, name: str, options: team_api.JobOptions) -> team_api.JobOptions:
+        return self._send_change("PUT", name, "/options", team_api.JobOptions, options)
+
+    def preview_options(self, name: str, options: team_api.JobOptions) -> team_api.ChangePreview:
+        return self._send_request("POST", f"{_get_job_path(name)}/options/preview", team_api.ChangePreview, options)
+
+    def list_declarations(self) -> list[team_api.JobDeclaration]:
+        return self._send_request("GET", "/declarations", list[team_api.JobDeclaration])
+
+    def list_teams(self) -> list[team_api.TeamStatus]:
+        return self._send_request("GET", "/teams", list[team_api.TeamStatus])
+
+    def set_team_settings(self, team: str, settings: team_api.TeamSettings) -> team_api.TeamSettings:
+        return self._send_request("PUT", _get_team_path(team), team_api.TeamSettings, settings)
+
+    def list_tokens(self, team: str) -> list[team_api.TokenInfo]:
+        return self._send_request("GET", f"{_get_team_path(team)}/tokens", list[team_api.TokenInfo])
+
+    def add_token(self, team: str, token_id: str, secrets: team_api.TokenSecrets) -> team_api.TokenInfo:
+        return self._send_request("PUT", _get_token_path(team, token_id), team_api.TokenInfo, secrets)
+
+    def revoke_token(self, team: str, token_id: str) -> team_api.TokenInfo:
+        return self._send_request("DELETE", _get_token_path(team, token_id), team_api.TokenInfo)
+
+    def stream_frames(self, name: str, request: store_reads.ReadRequest) -> Iterator[store_reads.DataFrame]:
+        """Have the controller that answered last read the store. Raise ReadInterruptedError if it stops early."""
+        parts, decoder = urlsplit(self.leader_url), msgspec.msgpack.Decoder(store_reads.Frame)
+        path = f"{api.API_PREFIX}{_get_job_path(name)}/{request.__struct_config__.tag}"
+        tls_context = self.credentials.get_client_context(parts.hostname or "")
+        try:
+            with closing(self._pool.create_connection(parts.netloc, tls_context)) as connection:
+                connection.request("POST", path, msgspec.json.encode(request), self._headers)
+                with connection.getresponse() as response:
+                    if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                        raise ConnectionError(f"HTTP {response.status}: {response.read(200).decode(errors='replace')}")
+                    if response.status != HTTPStatus.OK:
+                        self._accept_response(self.leader_url, response.status, response.read(), api.ErrorResponse)
+                    while True:
+                        [size_bytes] = store_reads.FRAME_HEADER.unpack(response.read(store_reads.FRAME_HEADER.size))
+                        if isinstance(frame := decoder.decode(response.read(size_bytes)), store_reads.End):
+                            break
+                        if not isinstance(frame, store_reads.Heartbeat):
+                            yield frame
+        except (OSError, http.client.HTTPException, struct.error, msgspec.DecodeError) as error:
+            raise ReadInterruptedError(f"the read from {self.leader_url} was interrupted: {error}") from error
+        if frame.error:
+            raise (InvalidInputError if frame.is_invalid_input else ClusterUnavailableError)(frame.error)
 
     def list_versions(self, name: str) -> list[api.VersionInfo]:
         return self._send_request("GET", f"{_get_job_path(name)}/versions", list[api.VersionInfo])
@@ -211,6 +273,16 @@ def format_api_url(host: str, port: int, credentials: Credentials) -> str:
 def _get_job_path(name: str) -> str:
     validate_name("job name", name)
     return f"/jobs/{name}"
+
+
+def _get_team_path(team: str) -> str:
+    validate_team_name(team)
+    return f"/teams/{team}"
+
+
+def _get_token_path(team: str, token_id: str) -> str:
+    validate_name("token ID", token_id)
+    return f"{_get_team_path(team)}/tokens/{token_id}"
 
 
 def _decode_response(url: str, content: bytes, response_type: type[Response]) -> Response:

@@ -43,9 +43,12 @@ class ConnectionPool:
         # The server, or a proxy, may have closed an idle connection.
         with suppress(IndexError, ConnectionError, ssl.SSLEOFError):
             return send_on(self._idle[address].pop())
+        return send_on(self.create_connection(address, tls_context))
+
+    def create_connection(self, address: str, tls_context: ssl.SSLContext | None) -> http.client.HTTPConnection:
         if tls_context:
-            return send_on(http.client.HTTPSConnection(address, timeout=self._timeout_s, context=tls_context))
-        return send_on(http.client.HTTPConnection(address, timeout=self._timeout_s))
+            return http.client.HTTPSConnection(address, timeout=self._timeout_s, context=tls_context)
+        return http.client.HTTPConnection(address, timeout=self._timeout_s)
 
 
 def _close_connections(idle: dict[str, deque[http.client.HTTPConnection]]) -> None:

@@ -13,6 +13,7 @@ from streamscale.autoscaler.settings import DEFAULT_RESCALE_MODE, JobSettings
 from streamscale.checkpoint.manifest import Bounds, RescaleMode, RescaleRecord, SubtaskLoad
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.cluster.config import NodeSize
+from streamscale.cluster.team_api import DeclaredState
 from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
 from streamscale.protocol.worker import UNDECLARED_FIELDS, JobProgram
@@ -97,6 +98,7 @@ class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     excluded_names: tuple[str, ...] = ()
     # The sources and stateful operators that rollbacks have removed without --drop-state, each with its last version.
     removed_operators: dict[str, int] | None = None
+    content_digest: str = ""  # from compute_content_digest; empty up to release 0.5
 
 
 class CodeVersion(msgspec.Struct, frozen=True):
@@ -147,6 +149,7 @@ class JobRecord(msgspec.Struct, frozen=True):
     # The bounds and schedules of operators that rollbacks have removed, for a rollback that restores them.
     removed_settings: JobSettings | None = None
     static_slots: float | None = None  # what the job would hold without autoscaling; None estimates it
+    declared_state: DeclaredState = DeclaredState()  # of the fleet file that was applied last
     submitted_bounds: Bounds = {}  # the bounds in the job's code, which settings.bounds overrides
     initial_demand: JobDemand | None = None
     manual_parallelism: dict[str, int] | None = None  # by forward group, until a RescaleRequest carries it

@@ -1,5 +1,6 @@
 """The body of a job submission. It imports NumPy, which the other API types, and so `status`, do without."""
 
+import hashlib
 from typing import Any, Literal
 
 import msgspec
@@ -7,6 +8,7 @@ import msgspec
 from streamscale.api.context import SubmittedFiles
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.checkpoint.manifest import RescaleMode
+from streamscale.cluster.team_api import DeclaredState
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import JobGraph
 from streamscale.protocol.worker import JobProgram
@@ -28,12 +30,20 @@ class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     static_slots: float | None = None  # what the job would hold without autoscaling; 0 estimates it, the default
     dropped_state: tuple[str, ...] = ()  # operators and state fields whose stored data may be dropped
     kept_state: tuple[str, ...] = ()  # operators whose key is derived differently, with the same result
+    # Those of its paths that the job's previous declaration lacks are added to dropped_state and kept_state.
+    declared_state: DeclaredState | None = None
     # Only recorded, for the next submission: how program.files were selected.
     included_paths: tuple[str, ...] = ()
     excluded_names: tuple[str, ...] = ()
     # The graph that the current code builds now. It supplies the state schemas and keys that an old record lacks.
     previous_graph: JobGraph | None = None
     submitted_files: SubmittedFiles = {}  # stored only for a new job
+
+
+def compute_content_digest(program: JobProgram) -> str:
+    """Identify the code, files and parameters. Another checkout of the same files has the same digest."""
+    content = (program.file_name, program.source_code, program.parameters, program.files, program.working_files)
+    return hashlib.sha256(msgspec.msgpack.encode(content, order="sorted")).hexdigest()[:32]
 
 
 class StoredSubmission(msgspec.Struct, kw_only=True):

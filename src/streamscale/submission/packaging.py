@@ -23,10 +23,7 @@ def package_job(
     path: Path, program: JobProgram, included_paths: Collection[str] = (), excluded_names: Collection[str] = ()
 ) -> tuple[str, JobGraph, JobProgram]:
     """Return the job's name, its graph, and program with its files. The job is loaded from those, as on a worker."""
-    path, collector = path.absolute(), FileCollector(path, excluded_names)
-    collector.add_dependencies(program.source_code.encode(), path, path.parent)
-    for name in included_paths:
-        collector.add_included_path(name)
+    collector = collect_static_files(path, program, included_paths, excluded_names)
     known_modules, read_paths = set(sys.modules), set[str]()
     with create_import_directory() as directory:
         job = load_job(replace(program, files=collector.files), directory, read_paths)
@@ -37,6 +34,17 @@ def package_job(
         collector.add_working_file(name)
     files = dict(sorted(collector.files.items()))
     return job.name, graph, replace(program, files=files, working_files=collector.working_files)
+
+
+def collect_static_files(
+    path: Path, program: JobProgram, included_paths: Collection[str], excluded_names: Collection[str]
+) -> FileCollector:
+    """Collect the files that are known without running the job file."""
+    path, collector = path.absolute(), FileCollector(path, excluded_names)
+    collector.add_dependencies(program.source_code.encode(), path, path.parent)
+    for name in included_paths:
+        collector.add_included_path(name)
+    return collector
 
 
 def find_literal_job_name(source_code: str) -> str | None:

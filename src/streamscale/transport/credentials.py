@@ -86,6 +86,20 @@ def load_credentials(directory: Path) -> Credentials:
     return Credentials(token, TlsFiles(*paths))
 
 
+def export_credentials(directory: Path, token: str, tls: TlsFiles | None, includes_key: bool) -> None:
+    """Create directory with token and the certificate authority. Only a process that listens needs the key."""
+    sources = {CA_FILE_NAME: tls.ca_file} if tls else {}
+    if tls and includes_key:
+        sources |= {CERTIFICATE_FILE_NAME: tls.certificate_file, KEY_FILE_NAME: tls.key_file}
+    try:
+        contents = {name: Path(path).read_bytes() for name, path in sources.items()}
+        directory.mkdir(mode=0o700, parents=True)
+        for name, content in (contents | {TOKEN_FILE_NAME: f"{token}\n".encode(errors="replace")}).items():
+            write_private_file(directory / name, content)
+    except OSError as error:
+        raise InvalidInputError(f"cannot create the credentials directory {directory}: {error}") from error
+
+
 def write_private_file(path: Path, content: bytes) -> None:
     """Create path with mode 0600. Raise FileExistsError if it exists."""
     with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_SYNC, 0o600), "wb") as file:

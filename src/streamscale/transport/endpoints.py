@@ -7,6 +7,7 @@ from streamscale.transport.addresses import LOOPBACK_HOST, format_address, parse
 from streamscale.transport.connection import MAX_FRAME_BYTES, Connection, ConnectionHandler, FrameHandler
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.handshake import CREDENTIAL_MISMATCH, MAX_HANDSHAKE_FRAME_BYTES, Handshake
+from streamscale.transport.tokens import derive_peer_token
 
 # A connection closes when sent data or keepalive probes stay unacknowledged for this long.
 _ACKNOWLEDGEMENT_TIMEOUT_S = 120.0
@@ -41,6 +42,7 @@ async def listen(
 ) -> Listener:
     """Accept connections. The handlers see only those whose peer proved that it holds the token."""
     connections: set[Connection] = set()
+    peer_token = derive_peer_token(credentials.token)
 
     def remove_connection(connection: Connection) -> None:
         connections.discard(connection)
@@ -51,7 +53,7 @@ async def listen(
         connection.max_frame_bytes = max_frame_bytes
 
     def create_connection() -> Connection:
-        handshake = Handshake(credentials.token, is_server=True, on_success=admit_connection)
+        handshake = Handshake(peer_token, is_server=True, on_success=admit_connection)
 
         def start_handshake(connection: Connection) -> None:
             connections.add(connection)
@@ -92,7 +94,7 @@ async def connect(
         handshake.cancel_timer()
         finished.set()
 
-    handshake = Handshake(credentials.token, is_server=False, on_success=admit_connection)
+    handshake = Handshake(derive_peer_token(credentials.token), is_server=False, on_success=admit_connection)
     connection = Connection(handshake.send_greeting, handshake.handle_frame, report_failure, MAX_HANDSHAKE_FRAME_BYTES)
     context = credentials.get_client_context(host)
     try:

@@ -1,4 +1,4 @@
-"""Mutual proof that both ends of a connection hold the cluster token, which is never sent.
+"""Mutual proof that both ends of a connection hold the same token, which is never sent.
 
 Each side sends the protocol version and a nonce, then an HMAC of its role and both nonces.
 """

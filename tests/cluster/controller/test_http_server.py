@@ -49,7 +49,13 @@ def test_every_path_but_the_probes_needs_a_token_and_the_viewer_token_cannot_wri
     for method, path in routes:
         url = client.leader_url + path
         assert [send_request(url, token, method)[0] for token in (None, "wrong", "é")] == [401] * 3
-        expected = 403 if method != "GET" or re.search("/logs|/versions/", path) else 404 if "absent" in path else 200
+        expected = (
+            403
+            if method != "GET" or re.search("/logs|/versions/|/tokens|/declarations", path)
+            else 404
+            if "absent" in path
+            else 200
+        )
         assert send_request(url, viewer_token, method)[0] == expected
 
 

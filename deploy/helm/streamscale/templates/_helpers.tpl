@@ -23,7 +23,8 @@ securityContext:
 volumes:
   - name: credentials
     secret:
-      secretName: {{ required "set credentialsSecret" $values.credentialsSecret | quote }}
+      {{- $clusterSecret := required "set credentialsSecret" $values.credentialsSecret }}
+      secretName: {{ ternary $clusterSecret (default $clusterSecret $values.nodeCredentialsSecret) $isController | quote }}
       defaultMode: 0440
   - name: cache
     emptyDir: {}

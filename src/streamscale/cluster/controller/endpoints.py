@@ -15,6 +15,7 @@ from streamscale.autoscaler.settings import DAY_S, JobSettings
 from streamscale.checkpoint.layout import list_candidate_shards
 from streamscale.checkpoint.repair import find_damaged_shards
 from streamscale.cluster import api
+from streamscale.cluster.controller.access import CLUSTER_CALLER, Caller, Scope
 from streamscale.cluster.controller.archive import FLEET_NAME
 from streamscale.cluster.controller.change_tokens import ChangeToken, create_token
 from streamscale.cluster.controller.job_changes import (
@@ -26,6 +27,7 @@ from streamscale.cluster.controller.leader import Leader, get_worst_freshness_s
 from streamscale.cluster.controller.status_reason import compute_busy_fractions, describe_bottleneck, describe_lag_cause
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.records import JobRecord
+from streamscale.cluster.store_reads import OutputRequest, ReadTask, create_read_task
 from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.assignment import get_node_ids
@@ -40,12 +42,15 @@ class Endpoint:
     """handler takes the leader, the path's parameters and, if it has a parameter `body`, the decoded request.
 
     A handler that changes a job also takes the request's ChangeToken, as `token`.
+    One that lists jobs takes the `caller`, and omits those that it cannot see.
     """
 
     method: str
     path: str
     handler: Callable[..., Awaitable[object]]
     is_private: bool  # the response can hold secrets, so the viewer token is refused
+    scope: Scope
+    is_streamed: bool = False  # handler returns a ReadTask, whose frames are the response
 
     @property
     def request_type(self) -> Any:
@@ -63,16 +68,21 @@ class Endpoint:
 ENDPOINTS: list[Endpoint] = []
 
 
-def register_endpoint(method: str, path: str, *, is_private: bool = False) -> Callable[[Handler], Handler]:
+def register_endpoint(
+    method: str, path: str, *, is_private: bool = False, is_shared: bool = False, is_streamed: bool = False
+) -> Callable[[Handler], Handler]:
+    """A team's token is refused, unless path names one of its jobs or is_shared is set."""
+    scope: Scope = "job" if path.startswith("/jobs/{name}") else "shared" if is_shared else "cluster"
+
     def register_handler(handler: Handler) -> Handler:
-        ENDPOINTS.append(Endpoint(method, api.API_PREFIX + path, handler, is_private))
+        ENDPOINTS.append(Endpoint(method, api.API_PREFIX + path, handler, is_private, scope, is_streamed))
         return handler
 
     return register_handler
 
 
-@register_endpoint("GET", "/cluster")
-async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
+@register_endpoint("GET", "/cluster", is_shared=True)
+async def get_cluster_status(leader: Leader, caller: Caller = CLUSTER_CALLER) -> api.ClusterStatus:
     """Get the fleet's totals."""
     now_s, statuses, fleet = time.time(), leader.list_job_statuses(), leader.archive.records[FLEET_NAME]
     spares = leader.driver.loop.spare_status
@@ -93,7 +103,11 @@ async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
         spare_slots=spares.ready_slots,
         spare_target_slots=spares.target_slots,
         spare_reason=spares.reason,
-        holds=[hold for name in list(leader.driver.loop.jobs) for hold in leader.driver.list_holds(name)],
+        holds=[
+            hold
+            for name in filter(caller.can_see, list(leader.driver.loop.jobs))
+            for hold in leader.driver.list_holds(name)
+        ],
         machine_saving=basis.saving,
         saving_basis=basis,
         max_evaluation_age_s=now_s - evaluated_at_s,
@@ -102,14 +116,14 @@ async def get_cluster_status(leader: Leader) -> api.ClusterStatus:
     )
 
 
-@register_endpoint("GET", "/timeline")
+@register_endpoint("GET", "/timeline", is_shared=True)
 async def get_fleet_timeline(leader: Leader) -> list[api.TimelinePoint]:
     """Get the fleet's traffic, nodes, backlog and worst freshness over the last day."""
     return leader.archive.records[FLEET_NAME].timeline.get_points_with_gaps()
 
 
-@register_endpoint("GET", "/nodes")
-async def list_nodes(leader: Leader) -> list[api.NodeStatus]:
+@register_endpoint("GET", "/nodes", is_shared=True)
+async def list_nodes(leader: Leader, caller: Caller = CLUSTER_CALLER) -> list[api.NodeStatus]:
     """List the nodes that the cluster holds."""
     footprints = {node_id: leader.driver.loop.get_node_footprints(node_id) for node_id in leader.nodes.nodes}
     return [
@@ -119,7 +133,7 @@ async def list_nodes(leader: Leader) -> list[api.NodeStatus]:
             requested_at_s=node.allocation.requested_at_s,
             slot_count=leader.nodes.get_capacity(node_id).slot_count,
             reserved_slots=sum(footprint.reserved_slots for footprint in footprints[node_id].values()),
-            jobs=sorted(footprints[node_id]),
+            jobs=sorted(filter(caller.can_see, footprints[node_id])),
             speed=leader.driver.get_node_speed(node_id),
         )
         for node_id, node in leader.nodes.nodes.items()
@@ -139,10 +153,12 @@ async def drain_node(leader: Leader, node_id: str) -> list[api.NodeStatus]:
     return await list_nodes(leader)
 
 
-@register_endpoint("GET", "/jobs")
-async def list_jobs(leader: Leader) -> list[api.JobStatus]:
+@register_endpoint("GET", "/jobs", is_shared=True)
+async def list_jobs(leader: Leader, caller: Caller) -> list[api.JobStatus]:
     """List all jobs, by name."""
-    return sorted(leader.list_job_statuses(), key=lambda status: status.name)
+    return sorted(
+        (each for each in leader.list_job_statuses() if caller.can_see(each.name)), key=lambda status: status.name
+    )
 
 
 @register_endpoint("GET", "/jobs/{name}")
@@ -211,6 +227,13 @@ async def get_output_location(leader: Leader, name: str) -> api.OutputLocation:
     return api.OutputLocation(leader.config.access.store_url, record.shard)
 
 
+@register_endpoint("POST", "/jobs/{name}/output", is_streamed=True)
+async def read_output(leader: Leader, name: str, body: OutputRequest) -> ReadTask:
+    """Stream a job's committed output, as the frames of `streamscale.cluster.store_reads`."""
+    detail = await get_job(leader, name)
+    return create_read_task(await get_output_location(leader, name), detail, body)
+
+
 @register_endpoint("POST", "/jobs/{name}/change-token")
 async def create_change_token(leader: Leader, name: str) -> api.ChangeTokenResponse:
     """Get a value for the Streamscale-Change-Token header, with which a change applies once, and before any other."""
@@ -223,9 +246,7 @@ async def create_change_token(leader: Leader, name: str) -> api.ChangeTokenRespo
 @register_endpoint("PUT", "/jobs/{name}")
 async def submit_job(leader: Leader, name: str, body: SubmitRequest, token: ChangeToken | None = None) -> api.JobDetail:
     """Start a job, resume a cancelled one, or replace a job's code and keep its state."""
-    validate_name("job name", name)
-    if name in leader.external.jobs:
-        raise InvalidInputError(f"job name {name!r} is used by a job on another backend")
+    validate_submitted_name(leader, name)
     if entry := await leader.upgrades.submit_code(name, body, token):
         leader.archive.add_entry(name, entry)
     return await get_job(leader, name)
@@ -234,7 +255,7 @@ async def submit_job(leader: Leader, name: str, body: SubmitRequest, token: Chan
 @register_endpoint("GET", "/jobs/{name}/versions")
 async def list_versions(leader: Leader, name: str) -> list[api.VersionInfo]:
     """List the latest versions of a job's code, oldest first, with the savepoint that each one left."""
-    return await leader.upgrades.list_versions(await _read_record(leader, name))
+    return await leader.upgrades.list_versions(await read_record(leader, name))
 
 
 @register_endpoint("GET", "/jobs/{name}/versions/{version}", is_private=True)
@@ -249,7 +270,7 @@ async def get_submission(leader: Leader, name: str, version: str) -> StoredSubmi
 @register_endpoint("GET", "/jobs/{name}/versions/{version}/positions", is_private=True)
 async def get_source_positions(leader: Leader, name: str, version: str) -> dict[str, SourcePosition]:
     """Get the position of each source in the savepoint that a version left."""
-    record = await _read_record(leader, name)
+    record = await read_record(leader, name)
     return await leader.upgrades.read_positions(record, _parse_version(record, version))
 
 
@@ -258,7 +279,7 @@ async def roll_back_job(
     leader: Leader, name: str, body: api.RollbackRequest, token: ChangeToken | None = None
 ) -> api.JobDetail:
     """Run an earlier version of a job's code, optionally from the state and offsets that it left."""
-    if entry := await leader.upgrades.roll_back(await _read_record(leader, name), body, token):
+    if entry := await leader.upgrades.roll_back(await read_record(leader, name), body, token):
         leader.archive.add_entry(name, entry)
     return await get_job(leader, name)
 
@@ -266,7 +287,7 @@ async def roll_back_job(
 @register_endpoint("POST", "/jobs/{name}/rollback/preview")
 async def preview_rollback(leader: Leader, name: str, body: api.RollbackRequest) -> api.RollbackPreview:
     """Get the effect of a rollback, or its refusal, without changing the job."""
-    return (await leader.upgrades.plan_rollback(await _read_record(leader, name), body)).preview
+    return (await leader.upgrades.plan_rollback(await read_record(leader, name), body)).preview
 
 
 @register_endpoint("DELETE", "/jobs/{name}")
@@ -276,11 +297,11 @@ async def delete_job(leader: Leader, name: str, token: ChangeToken | None = None
     if external and (detail := external.get_detail(time.time())).status.state in ("cancelled", "failing", "unknown"):
         await leader.external.delete_job(name)
         return detail
-    desired_state = (await _read_record(leader, name)).desired_state
+    desired_state = (await read_record(leader, name)).desired_state
     with suppress(StoreError):  # The metadata store can be on the same full disk.
         await asyncio.to_thread(leader.store.release_space)
     if desired_state != "deleted":
-        await _update_job(
+        await update_job(
             leader, name, lambda record: replace(record, desired_state="deleted", manual_parallelism=None), token
         )
     return await get_job(leader, name)
@@ -289,10 +310,10 @@ async def delete_job(leader: Leader, name: str, token: ChangeToken | None = None
 @register_endpoint("POST", "/jobs/{name}/cancel")
 async def cancel_job(leader: Leader, name: str, token: ChangeToken | None = None) -> api.JobDetail:
     """Stop a job. Its state and committed output are kept."""
-    if await _update_job(
+    if await update_job(
         leader, name, lambda record: replace(record, desired_state="cancelled", manual_parallelism=None), token
     ):
-        _record_user_action(leader, name, "cancel", "A user cancelled the job.")
+        record_user_action(leader, name, "cancel", "A user cancelled the job.")
     return await get_job(leader, name)
 
 
@@ -313,11 +334,11 @@ async def update_settings(
             leader.upgrades.validate_bounds(record, changed)
             return changed
 
-        is_changed = await _update_job(leader, name, transform_record, token)
+        is_changed = await update_job(leader, name, transform_record, token)
         settings = leader.table.jobs[name].record.settings
     if is_changed:
         changes = ", ".join(f"{key} = {msgspec.json.encode(value).decode()}" for key, value in body.items())
-        _record_user_action(leader, name, "configure", f"A user set {changes}.")
+        record_user_action(leader, name, "configure", f"A user set {changes}.")
     return settings
 
 
@@ -326,7 +347,7 @@ async def set_variables(
     leader: Leader, name: str, body: dict[str, str], token: ChangeToken | None = None
 ) -> dict[str, str]:
     """Set variables that the job's running code can read."""
-    await _update_job(leader, name, lambda record: replace(record, variables=record.variables | body), token)
+    await update_job(leader, name, lambda record: replace(record, variables=record.variables | body), token)
     return leader.table.jobs[name].record.variables
 
 
@@ -348,7 +369,7 @@ async def rescale_job(
             raise InvalidInputError(f"job {name!r} has ended; its state is {detail.status.state}")
         external.manual_parallelism = resolve_manual_parallelism(detail.graph, detail.settings, body.parallelism)
     else:
-        await _update_job(leader, name, transform_record, token)
+        await update_job(leader, name, transform_record, token)
     return await get_job(leader, name)
 
 
@@ -365,7 +386,13 @@ async def report_external_job(leader: Leader, name: str, body: api.ExternalJobRe
     return await leader.external.accept_report(body)
 
 
-async def _update_job(
+def validate_submitted_name(leader: Leader, name: str) -> None:
+    validate_name("job name", name)
+    if name in leader.external.jobs:
+        raise InvalidInputError(f"job name {name!r} is used by a job on another backend")
+
+
+async def update_job(
     leader: Leader, name: str, transform: Callable[[JobRecord], JobRecord], token: ChangeToken | None
 ) -> bool:
     def transform_record(stored: JobRecord | None) -> JobRecord:
@@ -382,7 +409,7 @@ def _parse_version(record: JobRecord, text: str) -> int:
     return record.version if text == "current" else int(text)
 
 
-async def _read_record(leader: Leader, name: str) -> JobRecord:
+async def read_record(leader: Leader, name: str) -> JobRecord:
     return _require_engine_job(leader, name, await leader.table.read_record(name))
 
 
@@ -404,5 +431,5 @@ def _require_engine_job(leader: Leader, name: str, record: JobRecord | None) -> 
     return record
 
 
-def _record_user_action(leader: Leader, name: str, action: str, reason: str) -> None:
+def record_user_action(leader: Leader, name: str, action: str, reason: str) -> None:
     leader.archive.add_entry(name, create_entry(time.time(), action, reason))

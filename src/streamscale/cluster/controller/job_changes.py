@@ -23,6 +23,7 @@ from streamscale.cluster.records import (
     get_bounds,
 )
 from streamscale.cluster.submission import SubmitRequest
+from streamscale.cluster.team_api import DeclaredState, JobOptions
 from streamscale.errors import InvalidInputError
 from streamscale.graph.fitting import count_subtasks_for_state
 from streamscale.graph.spec import JobGraph
@@ -58,6 +59,43 @@ def satisfies_bounds(graph: JobGraph, parallelism: Parallelism) -> bool:
 
 def apply_options(record: JobRecord, request: SubmitRequest) -> JobRecord:
     """Return record with the options of a submission."""
+    _validate_submission(request)
+    return replace(
+        _apply_shared_options(record, request),
+        variables=record.variables if request.variables is None else request.variables,
+        settings=patch_settings(request.settings or record.settings, request.settings_patch, request.graph),
+        initial_demand=request.initial_demand,
+    )
+
+
+def get_options(record: JobRecord) -> JobOptions:
+    return JobOptions(
+        settings=record.settings,
+        checkpoint_interval_s=record.checkpoint_interval_s if record.has_fixed_interval else "auto",
+        output_retention_s=record.retention_s or 0.0,
+        rescale_mode=record.rescale_mode,
+        static_slots=record.static_slots or 0.0,
+        declared_state=record.declared_state,
+    )
+
+
+def replace_options(record: JobRecord, options: JobOptions) -> JobRecord:
+    if options.declared_state.subtract(record.declared_state) != DeclaredState():
+        raise InvalidInputError("declared_state has a new path, which only a submission can apply")
+    settings = patch_settings(options.settings, {}, get_submitted_graph(record))
+    return replace(_apply_shared_options(record, options), settings=settings)
+
+
+def resolve_declared_state(record: JobRecord, request: SubmitRequest) -> SubmitRequest:
+    """Return request with the declared paths that are new to record. A new job has no state for them."""
+    if request.declared_state is None or not record.program.path:
+        return request
+    added = request.declared_state.subtract(record.declared_state)
+    dropped_state, kept_state = request.dropped_state + added.dropped_paths, request.kept_state + added.kept_paths
+    return replace(request, dropped_state=dropped_state, kept_state=kept_state)
+
+
+def _apply_shared_options(record: JobRecord, request: SubmitRequest | JobOptions) -> JobRecord:
     _validate_options(request)
     if request.checkpoint_interval_s == "auto":
         record = replace(record, checkpoint_interval_s=DEFAULT_CHECKPOINT_INTERVAL_S, is_interval_chosen=False)
@@ -66,11 +104,9 @@ def apply_options(record: JobRecord, request: SubmitRequest) -> JobRecord:
     return replace(
         record,
         retention_s=record.retention_s if request.output_retention_s is None else request.output_retention_s or None,
-        variables=record.variables if request.variables is None else request.variables,
-        settings=patch_settings(request.settings or record.settings, request.settings_patch, request.graph),
         rescale_mode=request.rescale_mode or record.rescale_mode,
         static_slots=record.static_slots if request.static_slots is None else request.static_slots or None,
-        initial_demand=request.initial_demand,
+        declared_state=request.declared_state or record.declared_state,
     )
 
 
@@ -213,7 +249,7 @@ def _merge_patch(target: object, patch: object) -> object:
     return {key: value for key, value in merged.items() if value is not None}
 
 
-def _validate_options(request: SubmitRequest) -> None:
+def _validate_options(request: SubmitRequest | JobOptions) -> None:
     interval_s, (lower_s, upper_s) = request.checkpoint_interval_s, CHECKPOINT_INTERVAL_RANGE_S
     if isinstance(interval_s, float | int) and not lower_s <= interval_s <= upper_s:
         raise InvalidInputError(f"checkpoint_interval_s is {interval_s}; expected {lower_s:g} to {upper_s:g}")
@@ -221,6 +257,9 @@ def _validate_options(request: SubmitRequest) -> None:
         raise InvalidInputError(f"output_retention_s is {request.output_retention_s}; expected >= 0")
     if not 0 <= (request.static_slots or 0) <= MAX_STATIC_SLOTS:
         raise InvalidInputError(f"static_slots is {request.static_slots}; expected 0 to {MAX_STATIC_SLOTS:.0f}")
+
+
+def _validate_submission(request: SubmitRequest) -> None:
     request.graph.validate_operator_count()
     if demand := request.initial_demand:
         if not satisfies_bounds(request.graph, {name: group.parallelism for name, group in demand.items()}):

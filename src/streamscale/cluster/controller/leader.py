@@ -22,6 +22,7 @@ from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
 from streamscale.cluster.controller.saving import StaticAllocation, estimate_allocation, measure_saving
 from streamscale.cluster.controller.subscriptions import follow_encoded_summaries
+from streamscale.cluster.controller.team_table import TeamTable
 from streamscale.cluster.controller.timeline import Timeline
 from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S, TrackedJob
 from streamscale.cluster.controller.upgrades import Upgrades
@@ -72,6 +73,7 @@ class Leader:
         self.nodes = NodeManager(config, term, create_provider(config), credentials, tasks)
         self.archive = Archive(store, term.revision)
         self.table = JobTable(term, self.archive)
+        self.teams = TeamTable(term, tasks)
         self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, store, tasks)
         self.upgrades = Upgrades(self.table, store, lambda: self.nodes.get_cluster_settings().node_capacity)
         self.external = ExternalJobs(term, self.archive)
@@ -272,6 +274,7 @@ async def start_leader(
             with closing(leader.table.mirror), closing(leader.nodes.mirror):
                 await leader.table.mirror.start()
                 await leader.nodes.load_allocations()
+                await leader.teams.load_records()
                 tasks.create_task(follow_encoded_summaries(term.metadata, credentials, leader.table.accept_summary))
                 tasks.create_task(leader.run_loops())
                 yield leader

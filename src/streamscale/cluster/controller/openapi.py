@@ -10,7 +10,7 @@ from streamscale.cluster.api import ErrorResponse, Health
 from streamscale.cluster.controller.endpoints import ENDPOINTS
 
 ERROR_DESCRIPTION = (
-    "400 invalid request, 401 missing or wrong token, 403 read-only token, 404 unknown job or node, "
+    "400 invalid request, 401 missing or wrong token, 403 not allowed for this token, 404 unknown job or node, "
     "413 request too large, 503 not the leader or a store is unavailable (retry, or try another controller)"
 )
 HEALTH_PATHS = {
@@ -21,7 +21,8 @@ HEALTH_PATHS = {
 
 def build_openapi_description() -> dict[str, Any]:
     types = [ErrorResponse, Health]
-    types += [item for endpoint in ENDPOINTS for item in (endpoint.request_type, endpoint.response_type) if item]
+    types += [endpoint.request_type for endpoint in ENDPOINTS if endpoint.request_type]
+    types += [endpoint.response_type for endpoint in ENDPOINTS if not endpoint.is_streamed]
     schemas, components = msgspec.json.schema_components(types, ref_template="#/components/schemas/{name}")
     contents = {item: {"application/json": {"schema": schema}} for item, schema in zip(types, schemas, strict=True)}
 
@@ -38,7 +39,8 @@ def build_openapi_description() -> dict[str, Any]:
     }
     paths["/metrics"] = {"get": describe_operation("Get Prometheus metrics.", {"text/plain": {}})}
     for endpoint in ENDPOINTS:
-        operation = describe_operation(endpoint.handler.__doc__, contents[endpoint.response_type])
+        content = {"application/octet-stream": {}} if endpoint.is_streamed else contents[endpoint.response_type]
+        operation = describe_operation(endpoint.handler.__doc__, content)
         operation["operationId"] = endpoint.handler.__name__
         operation["parameters"] = [
             {"name": name, "in": "path", "required": True, "schema": {"type": "string"}}

@@ -21,6 +21,7 @@ from streamscale.errors import InvalidInputError
 from streamscale.storage.base import StoreUnavailableError
 from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import Credentials, load_credentials
+from streamscale.transport.tokens import get_token_kind
 
 SHUTDOWN_TIMEOUT_S = 1.0
 # A submission waits for five store requests, so the default of a thread per core would limit their rate.
@@ -33,6 +34,8 @@ async def run_controller(config: ControllerConfig) -> None:
     """Run until cancelled."""
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREAD_COUNT))
     credentials = load_credentials(Path(config.access.credentials_directory))
+    if (kind := get_token_kind(credentials.token)) != "cluster":
+        raise InvalidInputError(f"{config.access.credentials_directory} has a {kind} token; expected the cluster's")
     store = open_store(config.access.store_url)
     metadata = open_metadata_store(config.access.metadata_url, credentials)
     election = Election(metadata, config.controller_id)

@@ -28,8 +28,10 @@ from streamscale.cluster.controller.job_changes import (
     apply_options,
     get_current_version,
     keep_bounds_pending,
+    resolve_declared_state,
     restrict_settings,
     validate_bounds_fit,
+    validate_record_size,
 )
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.later_input import build_position
@@ -48,7 +50,7 @@ from streamscale.cluster.records import (
     decode_record,
     encode_program,
 )
-from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest
+from streamscale.cluster.submission import SourcePosition, StoredSubmission, SubmitRequest, compute_content_digest
 from streamscale.engine.state.omitted_defaults import inherit_omitted_defaults
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph, OperatorSpec
@@ -83,8 +85,9 @@ class Upgrades:
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def submit_code(
-        self, name: str, request: SubmitRequest, token: ChangeToken | None = None
+        self, name: str, request: SubmitRequest, token: ChangeToken | None = None, is_preview: bool = False
     ) -> api.HistoryEntry | None:
+        """With is_preview, the request is validated and nothing is stored."""
         async with self._locks.setdefault(name, asyncio.Lock()):
             if (base := await self._table.read_record(name)) is None:
                 shard = choose_shard(name, request.graph, self._table.job_counts)
@@ -94,6 +97,7 @@ class Upgrades:
                 await self._require_parameters(base, request.program)
             if token and token.is_applied(base):
                 return None
+            request = resolve_declared_state(base, request)
             change = await self._plan_submission(completed := _complete_graph(base, request.previous_graph), request)
             graph = _inherit_defaults(completed, request.graph, change, request.kept_state)
             dropped_state = _inherit_dropped_state(base, request) + change.dropped_fields
@@ -105,13 +109,14 @@ class Upgrades:
                 included_paths=request.included_paths,
                 excluded_names=request.excluded_names,
                 removed_operators=change.removed_operators,
+                content_digest=compute_content_digest(request.program),
             )
 
             def transform_record(record: JobRecord) -> JobRecord:
                 record = apply_options(_complete_graph(record, request.previous_graph), request)
                 return apply_code(record, program, graph, origin, change.reset_operators)
 
-            if (record := await self._deploy_code(base, content, transform_record, token)) is None:
+            if (record := await self._deploy_code(base, content, transform_record, token, is_preview)) is None:
                 return None
             reason = f"A user submitted {request.program.file_name}: version {record.version}, {_get_digest(program)}."
             return create_entry(time.time(), "submit", reason)
@@ -304,6 +309,7 @@ class Upgrades:
         program_content: bytes,
         transform: Callable[[JobRecord], JobRecord],
         token: ChangeToken | None,
+        is_preview: bool = False,
     ) -> JobRecord | None:
         """Store the program, then the record. Return the record if it changed."""
 
@@ -312,6 +318,9 @@ class Upgrades:
             self.validate_bounds(record or base, changed := transform(record or base))
             return keep_bounds_pending(record or base, changed)
 
+        if is_preview:
+            validate_record_size(base, changed := transform_record(base))
+            return None if changed == base else changed
         # A refused change stores nothing.
         await asyncio.to_thread(self._store.put, transform_record(base).program.path, program_content)
         if not await self._table.update_record(base.name, transform_record, token):
