@@ -1,5 +1,6 @@
 """What docs/jobs.md shows and promises, on real workers."""
 
+import ast
 import random
 import re
 from pathlib import Path
@@ -17,7 +18,9 @@ PAGE = Path(__file__).parents[2] / "docs" / "jobs.md"
 def test_session_example_does_not_depend_on_the_order_of_clicks(start_workers):
     events = [(user, minute * 60_000, {}) for user in range(10) for minute in (0, 20, 40, 70, 200, 229)]
     random.Random(0).shuffle(events)
-    harness = start_workers(define_job(events, lambda each: load_example("def add_click", clicks=each)))
+    harness = start_workers(
+        define_job(events, lambda each: load_example(r'clicks\.window\(\n    "sessions"', clicks=each))
+    )
     harness.checkpoint(watermark_ms=300 * 60_000)
     assert harness.output["output"] == {
         user: [{"user": user, "click_count": count} for count in (3, 1, 2)] for user in range(10)
@@ -25,10 +28,10 @@ def test_session_example_does_not_depend_on_the_order_of_clicks(start_workers):
 
 
 def load_example(first_line, **namespace):
-    """Return the stream that the last line of a code block builds."""
-    *definitions, expression = re.search(rf"{first_line}.*?(?=\n```)", PAGE.read_text(), re.DOTALL)[0].splitlines()
-    exec("\n".join(definitions), namespace)
-    return eval(expression, namespace)
+    """Return the stream that the last statement of a code block builds."""
+    *definitions, last = ast.parse(re.search(rf"{first_line}.*?(?=\n```)", PAGE.read_text(), re.DOTALL)[0]).body
+    exec("\n".join(map(ast.unparse, definitions)), namespace)
+    return eval(ast.unparse(last), namespace)
 
 
 def test_collection_example_counts_the_visitors_of_a_day(start_workers):

@@ -56,6 +56,15 @@ class ListSource(Source):
         return SourceBatch(batch, flat_offsets, [len(part) for part in offsets], [part.stop for part in offsets])
 
 
+class BoundedListSource(ListSource):
+    is_bounded = merges_by_event_time = True
+
+    def __init__(self, rows, max_delay_s=0.0, partition_count=2):
+        """The rows are distributed over the partitions in turn."""
+        super().__init__({str(index): rows[index::partition_count] for index in range(partition_count)})
+        self.max_delay_s = max_delay_s
+
+
 class WorkerFailedError(Exception):
     pass
 

@@ -3,12 +3,13 @@
 import operator as standard_operator
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
-from numbers import Integral, Real
+from numbers import Integral
 from typing import Any, NamedTuple, TypedDict, Unpack, get_args
 
 from numpy.typing import DTypeLike
 
 from streamscale.api.connectors import Sink, Source
+from streamscale.api.time_options import convert_duration, create_window
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.engine.operators.asynchronous import (
     DEFAULT_CONCURRENCY,
@@ -26,14 +27,8 @@ from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.stateless import BatchMapOperator, RecordMapOperator, ResultKind
 from streamscale.engine.operators.step import ErrorPolicy
 from streamscale.engine.operators.time_sort import TimeSortOperator, WaitingRecords, hold_record, release_records
-from streamscale.engine.operators.window import (
-    AddBatchFunction,
-    BatchWindowOperator,
-    RecordWindowOperator,
-    ResultBatchFunction,
-    Window,
-    WindowOperator,
-)
+from streamscale.engine.operators.window import AddBatchFunction, BatchWindowOperator, ResultBatchFunction
+from streamscale.engine.operators.window_functions import Window, WindowFunctions
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import (
     COMBINE_SUFFIX,
@@ -45,8 +40,6 @@ from streamscale.graph.spec import (
     validate_name,
 )
 from streamscale.records.batch import Array, Batch, Key
-
-_MAX_DURATION_S = 1e14
 
 KeyFunction = Callable[[Batch], Iterable[Key] | Array]
 
@@ -186,7 +179,7 @@ class Stream:
         """
         _validate_error_policy(name, on_error)
         _refuse_async_functions(name, function, on_timer, on_processing_timer)
-        ttl_ms = None if ttl_s is None else _convert_duration(f"ttl_s of {name!r}", ttl_s)
+        ttl_ms = None if ttl_s is None else convert_duration(f"ttl_s of {name!r}", ttl_s)
         state_type = StateType(state, name, ttl_ms, on_timer is not None, on_processing_timer is not None)
         implementation = (
             TimerOperator(function, state_type, on_error, on_timer, on_processing_timer)
@@ -234,14 +227,16 @@ class Stream:
         arguments = function, build_schema(state), initial_keys, initialize
         implementation = BatchKeyedOperator(*arguments)
         if ttl_s is not None:
-            implementation = ExpiringBatchOperator(*arguments, _convert_duration(f"ttl_s of {name!r}", ttl_s))
+            implementation = ExpiringBatchOperator(*arguments, convert_duration(f"ttl_s of {name!r}", ttl_s))
         return self._add_operator(name, "keyed", implementation, options, function)
 
     def window(
         self,
         name: str,
         *,
-        size_s: float,
+        size_s: float | None = None,
+        slide_s: float | None = None,
+        gap_s: float | None = None,
         state: type[State],
         add: Callable[[State, Any], State],
         result: Callable[[Window, State], Any],
@@ -250,20 +245,22 @@ class Stream:
         on_error: ErrorPolicy = "fail",
         **options: Unpack[OperatorOptions],
     ) -> "Stream":
-        """Fold each key's records per tumbling window, starting from state(); emit result when it closes.
+        """Fold each key's records per window, starting from state(); emit result when it closes.
+
+        size_s alone gives tumbling windows, and with slide_s overlapping ones. gap_s gives sessions, which end that
+        long after their last record. Both of the latter join states with merge(earlier, later).
 
         With combine, a stage named NAME-combine calls add before the records are partitioned by key, and the window
         calls merge(first, second), which must be associative and commutative, on the resulting states.
         """
-        size_ms = _convert_duration(f"size_s of window {name!r}", size_s)
         _validate_error_policy(name, on_error)
         _refuse_async_functions(name, add, result, merge)
-        if (combine or merge is not None) and not callable(merge):
+        uses_merge = combine or slide_s is not None or gap_s is not None
+        if (uses_merge or merge is not None) and not callable(merge):
             raise InvalidInputError(f"merge of window {name!r} is {merge!r}; expected a function that joins two states")
-        stream, state_type = self, StateType(state, name)
-        implementation = RecordWindowOperator(size_ms, state, add, result, state_type, on_error)
-        if combine and merge:
-            implementation = MergingWindowOperator(size_ms, state, add, merge, result, state_type, on_error)
+        functions = WindowFunctions(state, add, merge, result)
+        stream, implementation = self, create_window(name, size_s, slide_s, gap_s, functions, combine, on_error)
+        if isinstance(implementation, MergingWindowOperator):
             inputs = (
                 each if each.partitioning == "forward" else replace(each, partitioning="rebalance")
                 for each in self.inputs
@@ -272,14 +269,14 @@ class Stream:
             stream = Stream(self.job, tuple(inputs))._add_operator(f"{name}{COMBINE_SUFFIX}", "map", combiner, options)
         return stream._add_operator(
             name,
-            "window",
+            "window" if gap_s is None else "keyed",
             implementation,
             options,
             result,
             add,
-            merge if combine else None,
-            state_schema=state_type.schema,
-            state_defaults=state_type.defaults,
+            merge if uses_merge else None,
+            state_schema=implementation.state_type.schema,
+            state_defaults=implementation.state_type.defaults,
         )
 
     def window_batches(
@@ -293,7 +290,7 @@ class Stream:
         **options: Unpack[OperatorOptions],
     ) -> "Stream":
         """The batch form of window. Each entry of the state is one (key, window)."""
-        size_ms = _convert_duration(f"size_s of window {name!r}", size_s)
+        size_ms = convert_duration(f"size_s of window {name!r}", size_s)
         _refuse_async_functions(name, add, result)
         implementation = BatchWindowOperator(size_ms, build_schema(state), add, result)
         return self._add_operator(name, "window", implementation, options, result, add)
@@ -365,11 +362,9 @@ class Stream:
             raise InvalidInputError(f"setup of {name!r} has type {type(setup).__name__}; expected a function")
         _validate_integers(name, bounds)
         default_partitioning: Partitioning = "forward"
-        signature = [f"window of {implementation.size_ms} ms"] if isinstance(implementation, WindowOperator) else []
-        if isinstance(implementation, RecordKeyedOperator) and implementation.state_type.ttl_ms:
-            signature.append("with ttl_s")
+        signature = []
         if isinstance(implementation, StatefulOperator):
-            default_partitioning = "hash"
+            default_partitioning, signature = "hash", implementation.describe_state()
             signature += [f"{column}: {dtype}" for column, dtype in implementation.schema.items()]
         edges = tuple(Edge(input_.upstream, input_.partitioning or default_partitioning) for input_ in self.inputs)
         publishes = isinstance(implementation, SinkOperator) and implementation.connector is not None
@@ -401,16 +396,3 @@ def _validate_error_policy(name: str, on_error: ErrorPolicy) -> None:
 def _refuse_async_functions(name: str, *functions: object) -> None:
     if any(map(is_async_function, filter(callable, functions))):
         raise InvalidInputError(f"a function of {name!r} is `async def`; only map, filter and flat_map accept one")
-
-
-def _convert_duration(description: str, duration_s: object) -> int:
-    """Return milliseconds."""
-    if (
-        isinstance(duration_s, bool)
-        or not isinstance(duration_s, Real)
-        or not 0.001 <= float(duration_s) < _MAX_DURATION_S
-    ):
-        raise InvalidInputError(
-            f"{description} is {duration_s!r}; expected a finite value of at least 0.001, and below {_MAX_DURATION_S:g}"
-        )
-    return round(float(duration_s) * 1000)

@@ -16,7 +16,7 @@ from streamscale.engine.collections.lists import ListState
 from streamscale.engine.collections.maps import MapState
 from streamscale.engine.operators.batch_state import BatchState
 from streamscale.engine.operators.key_states import KeyContext
-from streamscale.engine.operators.window import Window
+from streamscale.engine.operators.window_functions import Window
 from streamscale.records.batch import Batch
 
 __all__ = [

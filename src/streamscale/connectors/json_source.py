@@ -76,6 +76,13 @@ class JsonSource(Source):
     def set_coordinator_time_ms(self, time_ms: int) -> None:
         self._coordinator_time_ms = time_ms
 
+    def extract_fields(self, block: RecordBlock, has_keys: bool = False, has_times: bool = False) -> None:
+        """Apply the options key and time to the decoded records of block."""
+        if self._key is not None and not has_keys:
+            extract_keys(block, self._key)
+        if self._time is not None and not has_times:
+            extract_times(block, self._time, self._time_format, self._get_max_clock_ms())
+
     def _get_max_clock_ms(self) -> int:
         return max(self._clock.get_max_time_ms(), self._coordinator_time_ms)
 
@@ -83,11 +90,8 @@ class JsonSource(Source):
         """Add the records to block, and replace its default keys and times."""
         now_ms = self._clock.get_time_ms()
         self._decode_block(block)
-        if self._key is not None:
-            extract_keys(block, self._key)
-        if self._time is not None:
-            extract_times(block, self._time, self._time_format, self._get_max_clock_ms())
-        elif not block.times_ms:
+        self.extract_fields(block)
+        if not block.times_ms:
             block.times_ms = [max(now_ms, self._min_time_ms)] * len(block.records)
 
     def _decode_block(self, block: RecordBlock) -> None:

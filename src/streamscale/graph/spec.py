@@ -1,5 +1,6 @@
 """The structure of a job, without its code. Stored in job records."""
 
+import math
 import re
 from functools import cached_property
 from typing import Literal, NamedTuple
@@ -71,9 +72,9 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def window_size_ms(self) -> int:
-        """The size that state_signature names, or 0 if the operator is no window."""
-        match = re.match(r"window of (\d+) ms", self.state_signature)
-        return int(match[1]) if match else 0
+        """The size of the windows that state_signature names, or a divisor of all their ends; 0 without any."""
+        match = re.match(r"window of (\d+) ms(?: every (\d+) ms)?", self.state_signature)
+        return math.gcd(int(match[1]), int(match[2] or 0)) if match else 0
 
     def get_output_watermark_ms(self, complete_time_ms: int) -> int:
         """The results of a window have the time before its end, so that time is complete only once it has closed."""

@@ -13,9 +13,10 @@ from msgspec import structs
 from streamscale.api.connectors import Source
 from streamscale.api.job import Input, Job, Vertex
 from streamscale.engine.operators.keyed import BatchKeyedOperator
+from streamscale.engine.operators.sessions import SessionOperator
 from streamscale.engine.operators.stateless import BatchMapOperator
 from streamscale.engine.operators.window import RecordWindowOperator
-from streamscale.graph.spec import JobGraph, KeyDescription
+from streamscale.graph.spec import JobGraph, KeyDescription, OperatorKind
 from streamscale.submission.expression_slices import Access, describe_each
 from streamscale.submission.field_paths import EACH, NOTHING, WHOLE, FieldPaths, prefix_paths, select_paths
 from streamscale.submission.function_slices import Argument, CodeAnalysis
@@ -97,7 +98,7 @@ class KeyDescriber:
 
     def _slice_operator(self, vertex: Vertex, paths: FieldPaths) -> tuple[list[object], FieldPaths, bool]:
         """Return how vertex computes paths unless it copies them, what it reads, and whether that includes the key."""
-        kind, functions = vertex.spec.kind, [each for each in vertex.record_builders if each is not None]
+        kind, functions = _get_kind(vertex), [each for each in vertex.record_builders if each is not None]
         if not (functions and paths) or vertex.spec.holds_records:
             return [], paths, False
         if vertex.result_kind == "filter":  # It passes on its argument, which it can have modified.
@@ -123,9 +124,9 @@ class KeyDescriber:
         return descriptions, read_paths, not attributes.isdisjoint(_KEY_ATTRIBUTES)
 
     def _describe_state_writes(self, vertex: Vertex, functions: Sequence[object]) -> object:
-        if isinstance(vertex.implementation, RecordWindowOperator):  # The functions need not name the state's class.
-            functions = [*functions, vertex.implementation.get_state_type()]
-        if vertex.spec.kind != "keyed" or _has_batch_function(vertex):
+        if isinstance(vertex.implementation, RecordWindowOperator | SessionOperator):
+            functions = [*functions, vertex.implementation.functions.create_state]  # The others need not name it.
+        if _get_kind(vertex) != "keyed" or _has_batch_function(vertex):
             return self._analysis.values.describe_value(functions)
         context = Argument(observed_paths=WHOLE)
         return [
@@ -152,6 +153,11 @@ def describe_operator_keys(vertices: Sequence[Vertex]) -> dict[str, tuple[KeyDes
 
 def describe_key(selector: object) -> str:
     return KeyDescriber().describe_selector(selector)[0]
+
+
+def _get_kind(vertex: Vertex) -> OperatorKind:
+    """A session has the functions of a window, although the coordinator treats it as an operator with timers."""
+    return "window" if isinstance(vertex.implementation, SessionOperator) else vertex.spec.kind
 
 
 def _has_batch_function(vertex: Vertex) -> bool:

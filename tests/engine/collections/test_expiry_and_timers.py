@@ -15,7 +15,7 @@ from streamscale.graph.watermark import Watermark
 from streamscale.protocol.worker import EpochDone
 from tests.engine.operators.test_operators import define_job
 from tests.engine.worker.test_replay import FINAL_TIME_MS, RATES, Traffic, TrafficSource
-from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.tracked_run import TrackedRun
 from tests.support.worker_state import count_state_bytes
 from tests.support.workers import WorkerFailedError
 

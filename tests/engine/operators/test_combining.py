@@ -10,7 +10,7 @@ import pytest
 
 from streamscale import Job, ListState, MapState
 from streamscale.cluster.controller.compatibility import find_data_losses
-from streamscale.engine.operators.combining import MergingWindowOperator
+from streamscale.engine.operators.window_functions import WindowFunctions
 from streamscale.errors import InvalidInputError
 from streamscale.graph.watermark import Watermark
 from streamscale.protocol.worker import EpochWatermark
@@ -18,7 +18,7 @@ from streamscale.submission.key_signatures import build_job_graph
 from tests.engine.operators.test_keyed_state import run_checkpoint
 from tests.engine.operators.test_operators import define_job
 from tests.engine.worker.test_replay import FINAL_TIME_MS, TrafficSource
-from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.tracked_run import TrackedRun
 from tests.support.worker_state import upgrade_job
 from tests.support.workers import ListSource, WorkerFailedError
 
@@ -111,10 +111,8 @@ def test_output_equals_that_of_an_ordinary_window_through_faults(start_workers, 
 
 
 def test_one_key_is_added_on_every_subtask_and_merged_once_for_each(start_workers, monkeypatch):
-    fold_record, counts = MergingWindowOperator.fold_record, Counter()
-    monkeypatch.setattr(
-        MergingWindowOperator, "fold_record", lambda *each: counts.update(each[:1]) or fold_record(*each)
-    )
+    fold_record, counts = WindowFunctions.fold_record, Counter()
+    monkeypatch.setattr(WindowFunctions, "fold_record", lambda *each: counts.update(each[:1]) or fold_record(*each))
     merges = []
     options = SUM | {"merge": lambda first, second: merges.append(1) or first + second, "combine": True}
 

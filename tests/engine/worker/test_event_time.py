@@ -7,7 +7,7 @@ import pytest
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.graph.watermark import Watermark
 from tests.engine.worker.random_jobs import FINAL_TIME_MS, RandomJob, SequentialRun
-from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.tracked_run import TrackedRun
 
 
 @pytest.mark.usefixtures("immediate_confirmation")

@@ -36,7 +36,7 @@ from tests.engine.worker.test_replay import (
     run_window,
 )
 from tests.engine.worker.test_total_order import MergedSource, add_window
-from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.tracked_run import TrackedRun
 
 pytestmark = pytest.mark.usefixtures("immediate_confirmation")
 

@@ -7,7 +7,7 @@ import pytest
 from streamscale import Job
 from streamscale.graph.watermark import Watermark
 from tests.engine.worker.test_total_order import MergedSource
-from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.tracked_run import TrackedRun
 
 pytestmark = pytest.mark.usefixtures("immediate_confirmation")
 

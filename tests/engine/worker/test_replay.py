@@ -12,7 +12,7 @@ from streamscale import Job, KeyContext
 from streamscale.engine.exchange import relay
 from streamscale.graph.watermark import Watermark
 from tests.engine.worker.random_jobs import expire_state, fold_value, get_firing_order
-from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.tracked_run import TrackedRun
 from tests.support.workers import ListSource
 
 # By source: the relative rate of each partition.

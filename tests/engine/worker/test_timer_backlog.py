@@ -6,7 +6,7 @@ from streamscale import Job
 from streamscale.engine.operators import step
 from streamscale.engine.worker import epoch_guard
 from tests.engine.worker.test_total_order import MergedSource, add_window
-from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.tracked_run import TrackedRun
 from tests.support.workers import WorkerHarness
 
 TIMER_COUNT = 600

@@ -10,7 +10,7 @@ from streamscale.graph.watermark import Watermark
 from streamscale.protocol.worker import EpochDone
 from streamscale.records.ordering import MERGE_RANK_BITS
 from tests.engine.worker.random_jobs import get_firing_order
-from tests.engine.worker.tracked_run import TrackedRun
+from tests.support.tracked_run import TrackedRun
 from tests.support.workers import ListSource
 
 pytestmark = pytest.mark.usefixtures("immediate_confirmation")

@@ -29,6 +29,10 @@ class StatefulOperator(Operator):
     store: "StateStore"
     max_written_bytes = 0  # of the values in one write; the worker resets it
 
+    def describe_state(self) -> list[str]:
+        """Return what the meaning of the stored state depends on, besides schema. See OperatorSpec.state_signature."""
+        return []
+
     def compute_window_ends_ms(self, batch: Batch) -> Array | None:
         """Return what identifies each record's state in addition to its key, if anything does."""
         return None

@@ -3,7 +3,6 @@
 See journal/combined-windows.md.
 """
 
-from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -13,10 +12,10 @@ from streamscale.engine.collections.elements import Collection
 from streamscale.engine.operators.base import Operator
 from streamscale.engine.operators.batch_state import BatchState
 from streamscale.engine.operators.key_calls import create_key_calls
-from streamscale.engine.operators.key_states import KeyContext, StateType, mark_window_records, open_key_states
+from streamscale.engine.operators.key_states import KeyContext, mark_window_records, open_key_states
 from streamscale.engine.operators.stateless import order_emitted
-from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
-from streamscale.engine.operators.window import RecordWindowOperator, Window
+from streamscale.engine.operators.step import OperatorStep
+from streamscale.engine.operators.window import RecordWindowOperator
 from streamscale.records.ordering import OrderedBatch
 
 
@@ -29,26 +28,6 @@ class PartialState(msgspec.Struct, gc=False):
 
 class MergingWindowOperator(RecordWindowOperator):
     """Its input consists of PartialStates, and of the records that were late at its CombineOperator."""
-
-    def __init__(
-        self,
-        size_ms: int,
-        create_state: Callable[..., Any],
-        add: Callable[[Any, Any], Any],
-        merge: Callable[[Any, Any], Any],
-        result: Callable[[Window, Any], Any],
-        state_type: StateType,
-        on_error: ErrorPolicy,
-    ) -> None:
-        super().__init__(size_ms, create_state, add, result, state_type, on_error)
-        self._merge = merge
-
-    def fold_record(self, state: Any, record: Any) -> Any:
-        """Return state, or a new one if that is None, with record added. No store holds these states."""
-        return self._validate_state(self._add(self._create_state() if state is None else state, record), "add")
-
-    def merge_states(self, first: Any, second: Any) -> Any:
-        return self._validate_state(self._merge(first, second), "merge")
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> None:
         letter_count = len(step.dead_letters)
@@ -69,21 +48,17 @@ class MergingWindowOperator(RecordWindowOperator):
             calls.write_state()
 
     def _merge_partial(self, record: Any, context: KeyContext[Any]) -> None:
-        state = self._decode_partial(record, True) if type(record) is PartialState else self.fold_record(None, record)
-        context.state = state if context.state is None else self.merge_states(context.state, state)
+        state = (
+            self._decode_partial(record, True)
+            if type(record) is PartialState
+            else self.functions.fold_record(None, record)
+        )
+        context.state = state if context.state is None else self.functions.merge_states(context.state, state)
         mark_window_records(context)
 
     def _decode_partial(self, partial: PartialState, as_declared: bool) -> Any:
         state = self.state_type.codec.decode_value(partial.content)
-        return self._create_state(state) if as_declared and self.state_type.collection else state
-
-    def _validate_state(self, state: Any, function_name: str) -> Any:
-        if state is None:
-            raise TypeError(f"the window's {function_name} function returned None; expected the new state")
-        if self.state_type.collection:
-            state = state if isinstance(state, Collection) else self._create_state(state)
-            state.store_elements()
-        return state
+        return self.functions.create_state(state) if as_declared and self.state_type.collection else state
 
 
 class CombineOperator(Operator):
@@ -101,16 +76,18 @@ class CombineOperator(Operator):
         late_indexes: list[int] = []
         # By key and end of the window: the state, the index of its first record, and the number of its records.
         groups: dict[tuple[Any, int], list[Any]] = {}
-        group_keys = zip(batch.keys.tolist(), window.compute_window_ends_ms(batch).tolist(), strict=True)
-        for index, (group_key, record) in step.track_progress(zip(group_keys, outputs, strict=True)):
-            if group_key[1] <= closed_ms:
+        ends_ms = window.compute_window_ends_ms(batch)
+        group_keys = zip(batch.keys.tolist(), ends_ms.tolist(), strict=True)
+        inputs = zip(group_keys, outputs, (window.compute_closing_times_ms(ends_ms) <= closed_ms).tolist(), strict=True)
+        for index, (group_key, record, is_late) in step.track_progress(inputs):
+            if is_late:
                 late_indexes.append(index)
                 continue
             group = groups.get(group_key)
             # A call that becomes a dead letter must change no state, so it gets one of its own.
             is_separate = self.on_error != "fail"
             try:
-                state = window.fold_record(None if group is None or is_separate else group[0], record)
+                state = window.functions.fold_record(None if group is None or is_separate else group[0], record)
             except Exception as error:
                 step.reject_record(error, self.on_error, records, index, record)
                 step.dead_letters[-1].operator = self.window_name
@@ -118,7 +95,7 @@ class CombineOperator(Operator):
             if group is None:
                 groups[group_key] = [state, index, 1]
             else:
-                group[0] = window.merge_states(group[0], state) if is_separate else state
+                group[0] = window.functions.merge_states(group[0], state) if is_separate else state
                 group[2] += 1
         states = [state.copy() if isinstance(state, Collection) else state for state, _, _ in groups.values()]
         contents = window.state_type.codec.encode_values(states)

@@ -212,9 +212,9 @@ class KeyStates:
         self._type.reads_pages = self._pages.read_count >= _MIN_READ_FRACTION * len(state)
         self.write_s += time.monotonic() - start_s
 
-    def clear_collections(self) -> None:
-        """Delete the pages of all keys, whose rows the caller deletes."""
-        for context in self.contexts if self._type.collection else ():
+    def clear_collections(self, key_indexes: Iterable[int]) -> None:
+        """Delete the pages of keys whose rows the caller deletes."""
+        for context in map(self.contexts.__getitem__, key_indexes) if self._type.collection else ():
             assert context._collection is not None
             context._collection.clear()
             _open_tree(context).commit_changes()

@@ -29,7 +29,6 @@ from streamscale.engine.operators.key_states import (
 from streamscale.engine.operators.stateless import order_emitted
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
-from streamscale.engine.state.values import split_by_size
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.graph.watermark import END_OF_TIME_MS, NO_WATERMARK_MS, Watermark
@@ -97,6 +96,9 @@ class RecordKeyedOperator(StatefulOperator):
         self.state_type = state_type
         self.on_error = on_error
         self._function = state_type.wrap_function(function)
+
+    def describe_state(self) -> list[str]:
+        return ["with ttl_s"] if self.state_type.ttl_ms else []
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         state = open_state(self, records.batch.keys)
@@ -198,8 +200,8 @@ class TimerOperator(RecordKeyedOperator, TimedOperator):
         rows = self.store.open_due_index(PROCESSING_DUE_COLUMN).find_rows(watermark)
         if len(rows) > MAX_PROCESSING_KEY_COUNT and not has_ended:  # A later epoch's results could then be late.
             rows = rows[self.store.read(PROCESSING_DUE_COLUMN, rows).argsort()[:MAX_PROCESSING_KEY_COUNT]]
-        parts = split_by_size(self.store.measure_rows(rows), max_part_bytes) if len(rows) else []
-        return concatenate_ordered([self._fire_processing_entries(open_rows(self, rows[part]), step) for part in parts])
+        parts = self._split_rows(rows, max_part_bytes) if len(rows) else []
+        return concatenate_ordered([self._fire_processing_entries(open_rows(self, part), step) for part in parts])
 
     def find_next_processing_ms(self, processing_time_ms: int) -> list[int]:
         """Return at most the time of the next processing timer, if one is due within _PROCESSING_LOOKAHEAD_MS."""

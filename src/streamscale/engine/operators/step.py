@@ -11,6 +11,7 @@ from streamscale.api.connectors import DeadLetter
 from streamscale.engine.event_time.in_band import WatermarkSteps
 from streamscale.engine.operators.record_snapshot import RecordSnapshot
 from streamscale.protocol.worker import EpochWatermark
+from streamscale.records.batch import Array
 from streamscale.records.ordering import OrderedBatch
 from streamscale.records.value_copies import copy_value
 
@@ -100,6 +101,18 @@ class OperatorStep:
         if on_error == "dead_letter":
             with suppress(TypeError):  # Records of a forward edge have not been pickled yet.
                 self.input_snapshot = RecordSnapshot(records.batch)
+
+    def drop_late_records(
+        self, records: OrderedBatch, closing_times_ms: Array, is_late: Array, cause: str
+    ) -> OrderedBatch:
+        """Return the others. The reason of a dead letter is cause, followed by its closing time."""
+        self.window_record_count += len(records)
+        if not (late_count := int(is_late.sum())):
+            return records
+        self.late_count += late_count
+        late = zip(records.batch.take(is_late).to_records(), closing_times_ms[is_late].tolist(), strict=True)
+        self.dead_letters += [DeadLetter(f"late record: {cause} {time_ms} ms", record) for record, time_ms in late]
+        return records.order_output(records.batch.take(~is_late), self.operator_index)
 
     def reject_record(
         self, error: Exception, on_error: ErrorPolicy, records: OrderedBatch, index: int, record: Any

@@ -28,9 +28,9 @@ class TimedOperator(StatefulOperator):
             return None
         outputs = []
         step.expected_call_count += len(rows)
-        for part in split_by_size(self.store.measure_rows(rows), max_part_bytes):
-            outputs.append(self._fire_rows(rows[part], step))
-            step.loop_start_count += part.stop - part.start
+        for part in self._split_rows(rows, max_part_bytes):
+            outputs.append(self._fire_rows(part, step))
+            step.loop_start_count += len(part)
         return concatenate_ordered(outputs)
 
     def count_by_due_time(self, input_watermark_ms: int, lookahead_ms: int) -> DueCounts:
@@ -44,6 +44,9 @@ class TimedOperator(StatefulOperator):
     @abstractmethod
     def _fire_rows(self, rows: Array, step: OperatorStep) -> OrderedBatch | None:
         """Emit the results of due entries, and add their number to step.fired_count."""
+
+    def _split_rows(self, rows: Array, max_part_bytes: int) -> list[Array]:
+        return [rows[part] for part in split_by_size(self.store.measure_rows(rows), max_part_bytes)]
 
     def _find_due_rows(self, step: OperatorStep) -> Array:
         start_s = time.monotonic()

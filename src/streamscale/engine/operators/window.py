@@ -2,20 +2,20 @@
 
 from abc import abstractmethod
 from collections.abc import Callable, Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from streamscale.api.connectors import DeadLetter
 from streamscale.engine.operators.batch_state import DUE_COLUMN, TIMER_SCHEMA, BatchState, open_rows, open_state
 from streamscale.engine.operators.key_calls import create_key_calls
 from streamscale.engine.operators.key_states import KeyContext, StateType, mark_window_records, open_key_states
 from streamscale.engine.operators.stateless import REJECTED, build_output
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.timed import TimedOperator
+from streamscale.engine.operators.window_functions import Window, WindowFunctions
 from streamscale.engine.state.due_index import DueCounts
-from streamscale.records.batch import Array, Batch, Key
+from streamscale.records.batch import Array, Batch
 from streamscale.records.ordering import OrderedBatch, order_fired_records
 from streamscale.records.result_copies import copy_result
 
@@ -24,39 +24,43 @@ AddBatchFunction = Callable[[Batch, BatchState], None]
 ResultBatchFunction = Callable[[BatchState, Array], Mapping[str, ArrayLike]]
 
 
-class Window(NamedTuple):
-    key: Key
-    start_ms: int
-    end_ms: int
-
-
 class WindowOperator(TimedOperator):
     """Keeps state per (key, window). A window closes when the watermark reaches its end."""
 
     def __init__(self, size_ms: int, schema: dict[str, str]) -> None:
         self.schema = schema | TIMER_SCHEMA
-        self.size_ms = size_ms
-        self._open_ends_ms = self._open_counts = np.zeros(0, np.int64)  # ascending, with the windows at each
+        self.size_ms = self.slide_ms = size_ms
+        self._clear_counts()
+
+    def describe_state(self) -> list[str]:
+        return [f"window of {self.size_ms} ms"]
 
     def compute_window_ends_ms(self, batch: Batch) -> Array:
         ends_ms: Array = (batch.times_ms // self.size_ms + 1) * self.size_ms
         return ends_ms
 
+    def compute_closing_times_ms(self, ends_ms: Array) -> Array:
+        """Return the watermark from which records are late, for each result of compute_window_ends_ms."""
+        return ends_ms
+
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> None:
         ends_ms = self.compute_window_ends_ms(records.batch)
-        is_late = ends_ms <= step.watermark.previous_ms
-        step.window_record_count += len(records)
-        if late_count := int(np.count_nonzero(is_late)):
-            step.late_count += late_count
-            for record, end_ms in zip(records.batch.take(is_late).to_records(), ends_ms[is_late].tolist(), strict=True):
-                step.dead_letters.append(DeadLetter(f"late record: its window closed at {end_ms} ms", record))
-            records = records.order_output(records.batch.take(~is_late), step.operator_index)
-            ends_ms = ends_ms[~is_late]
-        if records:
+        closing_times_ms = self.compute_closing_times_ms(ends_ms)
+        is_late = closing_times_ms <= step.watermark.previous_ms
+        if records := step.drop_late_records(records, closing_times_ms, is_late, "its window closed at"):
+            ends_ms = ends_ms if len(ends_ms) == len(records) else ends_ms[~is_late]
             with open_state(self, records.batch.keys, ends_ms) as state:
-                self._update_counts(ends_ms[state.first_indexes[state.is_new]], 1)
+                ends_ms = ends_ms[state.first_indexes]
+                self._open_entries(state, ends_ms, step)
                 self._add_records(records, state, step)
-                self._update_counts(ends_ms[state.first_indexes[state.is_deleted]], -1)
+                self._discount_deleted_entries(state, ends_ms)
+
+    def _open_entries(self, state: BatchState, ends_ms: Array, step: OperatorStep) -> None:
+        """Prepare those that are new. ends_ms has the end of each entry of state."""
+        self._update_counts(ends_ms[state.is_new], 1)
+
+    def _discount_deleted_entries(self, state: BatchState, ends_ms: Array) -> None:
+        self._update_counts(ends_ms[state.is_deleted], -1)
 
     def _find_due_rows(self, step: OperatorStep) -> Array:
         if not len(self._open_ends_ms) or self._open_ends_ms[0] > step.watermark.current.time_ms:
@@ -78,7 +82,7 @@ class WindowOperator(TimedOperator):
         return DueCounts(self._open_ends_ms, self._open_ends_ms, self._open_counts)
 
     def reset_counts(self) -> None:
-        self._open_ends_ms = self._open_counts = np.zeros(0, np.int64)
+        self._clear_counts()
         for ends_ms in self.store.scan_column(DUE_COLUMN):
             self._update_counts(ends_ms[ends_ms < np.iinfo(np.int64).max], 1)
 
@@ -90,19 +94,24 @@ class WindowOperator(TimedOperator):
         self, windows: OrderedBatch, state: BatchState, ends_ms: Array, step: OperatorStep
     ) -> OrderedBatch: ...
 
+    def _clear_counts(self) -> None:
+        self._open_ends_ms = self._open_counts = np.zeros(0, np.int64)  # ascending, with the windows at each
+
     def _update_counts(self, ends_ms: Array, sign: int) -> None:
         if len(ends_ms):
             distinct_ms, counts = np.unique(ends_ms, return_counts=True)
+            self._add_counts(distinct_ms, sign * counts)
+
+    def _add_counts(self, distinct_ms: Array, counts: Array | int) -> None:
+        indexes = self._open_ends_ms.searchsorted(distinct_ms)
+        is_new = indexes == self._open_ends_ms.searchsorted(distinct_ms, "right")
+        if np.count_nonzero(is_new):
+            self._open_ends_ms = np.insert(self._open_ends_ms, indexes[is_new], distinct_ms[is_new])
+            self._open_counts = np.insert(self._open_counts, indexes[is_new], 0)
             indexes = self._open_ends_ms.searchsorted(distinct_ms)
-            is_new = indexes == self._open_ends_ms.searchsorted(distinct_ms, "right")
-            if np.count_nonzero(is_new):
-                self._open_ends_ms = np.insert(self._open_ends_ms, indexes[is_new], distinct_ms[is_new])
-                self._open_counts = np.insert(self._open_counts, indexes[is_new], 0)
-                indexes = self._open_ends_ms.searchsorted(distinct_ms)
-            self._open_counts[indexes] += sign * counts
-            if sign < 0:
-                is_open = self._open_counts > 0
-                self._open_ends_ms, self._open_counts = self._open_ends_ms[is_open], self._open_counts[is_open]
+        self._open_counts[indexes] += counts
+        if not (is_open := self._open_counts > 0).all():
+            self._open_ends_ms, self._open_counts = self._open_ends_ms[is_open], self._open_counts[is_open]
 
 
 class BatchWindowOperator(WindowOperator):
@@ -123,24 +132,11 @@ class BatchWindowOperator(WindowOperator):
 
 
 class RecordWindowOperator(WindowOperator):
-    def __init__(
-        self,
-        size_ms: int,
-        create_state: Callable[..., Any],
-        add: Callable[[Any, Any], Any],
-        result: Callable[[Window, Any], Any],
-        state_type: StateType,
-        on_error: ErrorPolicy,
-    ) -> None:
+    def __init__(self, size_ms: int, functions: WindowFunctions, state_type: StateType, on_error: ErrorPolicy) -> None:
         super().__init__(size_ms, state_type.columns)
-        self._create_state = create_state
-        self._add = add
-        self._result = result
+        self.functions = functions
         self.state_type = state_type
         self.on_error = on_error
-
-    def get_state_type(self) -> Callable[[], Any]:
-        return self._create_state
 
     def _add_records(self, records: OrderedBatch, state: BatchState, step: OperatorStep) -> None:
         with open_key_states(self.state_type, state, self.on_error, step) as states:
@@ -155,7 +151,8 @@ class RecordWindowOperator(WindowOperator):
             calls.write_state()
 
     def _add_record(self, record: Any, context: KeyContext[Any]) -> None:
-        context.state = self._add(self._create_state() if context.state is None else context.state, record)
+        functions = self.functions
+        context.state = functions.add(functions.create_state() if context.state is None else context.state, record)
         if context.state is None:
             raise TypeError("the window's add function returned None; expected the new state")
         if self.state_type.collection:
@@ -169,7 +166,7 @@ class RecordWindowOperator(WindowOperator):
             for index, (context, end_ms) in step.track_progress(zip(states.contexts, ends_ms.tolist(), strict=True)):
                 window = Window(context.key, end_ms - self.size_ms, end_ms)
                 try:
-                    results.append(copy_result(self._result(window, context.state)))
+                    results.append(copy_result(self.functions.result(window, context.state)))
                 except Exception as error:
                     record = window._asdict()
                     if self.on_error != "fail":
@@ -177,5 +174,5 @@ class RecordWindowOperator(WindowOperator):
                         record["state"] = copy_result(context.state)
                     step.reject_record(error, self.on_error, windows, index, record)
                     results.append(REJECTED)
-            states.clear_collections()
+            states.clear_collections(range(len(state)))
         return build_output(windows, results, "map", step, self.on_error)

@@ -4,6 +4,7 @@ import math
 import time
 from collections.abc import Mapping
 
+from streamscale.engine.operators.deferred_results import DeferredResultOperator
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.operators.timed import TimedOperator, build_due_ranges
 from streamscale.engine.operators.window import WindowOperator
@@ -53,10 +54,11 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part
             timer_count, span_ms = int(counts[next_index:end_index].sum()), int(last_times_ms[end_index - 1]) - input_ms
             due_count += firing_rate.estimate_fired_count(timer_count, span_ms)
     counters.due_count = due_count
-    if isinstance(operator, WindowOperator):
+    if isinstance(operator, WindowOperator | DeferredResultOperator):
         epoch.done.window_inputs[name] = step.window_record_count, step.late_count
+    if isinstance(operator, WindowOperator):
         has_next = next_index < len(counts) and input_ms != NO_WATERMARK_MS
-        counters.window_s = operator.size_ms / 1000
+        counters.window_s = operator.slide_ms / 1000
         counters.next_firing_in_s = (int(due_times_ms[next_index]) - input_ms) / 1000 if has_next else None
         counters.next_firing_count = int(counts[next_index]) if has_next else 0
     return output

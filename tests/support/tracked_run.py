@@ -6,6 +6,7 @@ import msgspec
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.epochs.acknowledgements import EpochTracker
+from streamscale.graph.shifts import describe_moves, get_owning_workers
 from streamscale.protocol.worker import EpochAbandoned, EpochDone
 
 
@@ -25,6 +26,17 @@ class TrackedRun:
             for _ in range(self.random.randint(1, 5)):
                 self.start_epoch()
             self.commit_checkpoint()
+
+    def run_until_drained(self):
+        """Run a job of bounded sources to its end, with shifts too. Return its output by sink and key."""
+        self.commit_checkpoint()
+        while not self._tracker.watermarks.is_drained:
+            assert self.harness.epoch < 2000, "the job does not finish"
+            self.random.choice([self.inject_event, self.inject_shift])()
+            for _ in range(self.random.randint(2, 6)):
+                self.random.choice([self.start_epoch, self.commit_checkpoint])()
+            self.commit_checkpoint()
+        return self.harness.output
 
     def run_until_unchanged(self):
         """Run without faults until the sources are read and the watermarks are final."""
@@ -79,6 +91,23 @@ class TrackedRun:
             harness.kill_worker(self.random.choice(list(harness.workers)))
             harness.deploy(new if action == "restart" else old)
             self._start_attempt()
+
+    def inject_shift(self):
+        """Lend random key groups. Then return them, or lose a worker."""
+        harness, loans, returns = self.harness, {}, {}
+        for group, slots in harness.assignment.placement.items():
+            holders = (owners := get_owning_workers(harness.assignment, group)).copy()
+            for key_group in self.random.sample(range(len(owners)), len(owners) // 2):
+                holders[key_group] = self.random.randrange(len(set(slots)))
+            loans[group], returns[group] = describe_moves(owners, holders), describe_moves(holders, owners)
+        self.start_epoch(shift=loans)
+        self.commit_checkpoint()
+        if self.random.random() < 0.7:
+            return self.commit_checkpoint(shift=returns)
+        self.start_epoch()
+        harness.kill_worker(self.random.choice(list(harness.workers)))
+        harness.deploy(harness.assignment)
+        self._start_attempt()
 
     def _start_attempt(self):
         watermarks = self.cuts[-1].watermarks if self.cuts else {}
