@@ -1,0 +1,79 @@
+"""Silence one node of the 40-operator graph at its peak, and print where the recovery's time went.
+
+Operators are per-record functions that change their state. Arguments that this script does not know go to
+`streamscale bench`.
+"""
+
+import argparse
+import json
+import tomllib
+from pathlib import Path
+
+import tomli_w
+
+from streamscale.cli.main import main as run_command
+
+SCENARIO_PATH = Path(__file__).parent.parent / "scenarios" / "largest-job.toml"
+
+
+def build_scenario(arguments):
+    scenario = tomllib.loads(SCENARIO_PATH.read_text())
+    (job,) = scenario["jobs"]
+    (source,) = job["sources"]
+    for operator in job["operators"]:
+        operator.update(cost_mode="wait", cost_us=operator["cost_us"] * arguments.cost_factor)
+        if "state_bytes_per_key" in operator:
+            operator["state_update_bytes"] = 64
+    for table in (source, *job["operators"]):
+        if "key_count" in table:
+            table["key_count"] = round(table["key_count"] * arguments.key_fraction)
+    del source["curve"], source["curve_start_s"], scenario["target_utilization"]
+    source.update(peak_rate=arguments.rate, partitions=256, zipf_exponent=0.4)
+    job.update(key_groups=2048, per_record=True)
+    scenario.update(name="lost-node", duration_s=arguments.duration_s, warmup_s=arguments.loss_at_s - 10)
+    scenario["cluster"].update(slots_per_node=2, memory_per_node_mb=8192, max_nodes=80, store_latency_s=0.07)
+    scenario["events"] = [{"at_s": arguments.loss_at_s, "action": "pause", "target": "node"}]
+    return scenario
+
+
+def print_results(output_directory, loss_at_s):
+    for path in sorted((output_directory / "logs").glob("coordinator*")):
+        for line in path.read_text().splitlines():
+            if "in seconds after the" in line:
+                print(line[line.index("in seconds after the") :][:330])
+    report = json.loads((output_directory / "report.json").read_text())
+    timeline = report["timeline"]
+    lags_s = {}
+    for time_s, freshness_s in zip(timeline["t_s"], timeline["freshness_s"], strict=True):
+        if (second := int(time_s - loss_at_s) // 2 * 2) >= -6:
+            lags_s[second] = max(lags_s.get(second, 0), freshness_s)
+    print("lag in steps of 2 s, from 6 s before the loss:", *(f"{lag_s:.1f}" for lag_s in lags_s.values()))
+    rescales = [f"{each['decided_s'] - loss_at_s:.0f} {each['reason'][:40]}" for each in report["rescale_history"]]
+    print("rescales:", rescales)
+    freshness = report["freshness"]
+    print(
+        f"nodes {report['peak_node_count']}, utilization {report['utilization']['mean']:.2f}, "
+        f"violations {sum(filter(None, report['violations'].values()))}, "
+        f"at most {freshness['max_s']:.1f} s behind, {freshness['over_target_s']:.1f} s over the target"
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--rate", type=float, default=10_000, help="events/s")
+    parser.add_argument("--cost-factor", type=float, default=3, help="multiplies every operator's cost")
+    parser.add_argument("--key-fraction", type=float, default=0.002, help="1 is 2 TB")
+    parser.add_argument("--loss-at-s", type=float, default=30)
+    parser.add_argument("--duration-s", type=float, default=70)
+    arguments, bench_arguments = parser.parse_known_args()
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    scenario_path = arguments.output / "lost-node.toml"
+    scenario_path.write_text(tomli_w.dumps(build_scenario(arguments)))
+    status = run_command(["bench", str(scenario_path), "--output", str(arguments.output), "--quiet", *bench_arguments])
+    print_results(arguments.output, arguments.loss_at_s)
+    raise SystemExit(status)
+
+
+if __name__ == "__main__":
+    main()
