@@ -6,6 +6,7 @@ Operators are per-record functions that change their state. Arguments that this 
 
 import argparse
 import json
+import re
 import tomllib
 from pathlib import Path
 
@@ -40,16 +41,16 @@ def print_results(output_directory, loss_at_s):
     for path in sorted((output_directory / "logs").glob("coordinator*")):
         for line in path.read_text().splitlines():
             if "in seconds after the" in line:
-                print(line[line.index("in seconds after the") :][:330])
+                print(re.sub(r"; the last, [^)]*", "", json.loads(line)["event"]))
     report = json.loads((output_directory / "report.json").read_text())
-    timeline = report["timeline"]
     lags_s = {}
-    for time_s, freshness_s in zip(timeline["t_s"], timeline["freshness_s"], strict=True):
-        if (second := int(time_s - loss_at_s) // 2 * 2) >= -6:
-            lags_s[second] = max(lags_s.get(second, 0), freshness_s)
+    for point in report["timeline"]:
+        if (step := (point["t_s"] - loss_at_s) // 2) >= -3:
+            lags_s[step] = max(lags_s.get(step, 0), point["freshness_s"])
     print("lag in steps of 2 s, from 6 s before the loss:", *(f"{lag_s:.1f}" for lag_s in lags_s.values()))
-    rescales = [f"{each['decided_s'] - loss_at_s:.0f} {each['reason'][:40]}" for each in report["rescale_history"]]
-    print("rescales:", rescales)
+    for each in report["rescale_history"]:
+        start_s, end_s = each["decided_s"] - loss_at_s, each["finished_s"] - loss_at_s
+        print(f"rescale from {start_s:.0f} to {end_s:.0f} s: {each['reason'][:90]}")
     freshness = report["freshness"]
     print(
         f"nodes {report['peak_node_count']}, utilization {report['utilization']['mean']:.2f}, "
