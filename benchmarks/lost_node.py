@@ -24,13 +24,13 @@ def build_scenario(arguments):
     for operator in job["operators"]:
         operator.update(cost_mode="wait", cost_us=operator["cost_us"] * arguments.cost_factor)
         if "state_bytes_per_key" in operator:
-            operator["state_update_bytes"] = 64
+            operator.update(state_bytes_per_key=arguments.state_bytes_per_key, state_update_bytes=64)
     for table in (source, *job["operators"]):
         if "key_count" in table:
             table["key_count"] = round(table["key_count"] * arguments.key_fraction)
     del source["curve"], source["curve_start_s"], scenario["target_utilization"]
     source.update(peak_rate=arguments.rate, partitions=256, zipf_exponent=0.4)
-    job.update(key_groups=2048, per_record=True)
+    job.update(key_groups=1024, per_record=True)
     scenario.update(name="lost-node", duration_s=arguments.duration_s, warmup_s=arguments.loss_at_s - 10)
     scenario["cluster"].update(slots_per_node=2, memory_per_node_mb=8192, max_nodes=80, store_latency_s=0.07)
     scenario["events"] = [{"at_s": arguments.loss_at_s, "action": "pause", "target": "node"}]
@@ -62,10 +62,11 @@ def print_results(output_directory, loss_at_s):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--output", type=Path, required=True)
-    parser.add_argument("--rate", type=float, default=10_000, help="events/s")
-    parser.add_argument("--cost-factor", type=float, default=3, help="multiplies every operator's cost")
-    parser.add_argument("--key-fraction", type=float, default=0.002, help="1 is 2 TB")
-    parser.add_argument("--loss-at-s", type=float, default=30)
+    parser.add_argument("--rate", type=float, default=4000, help="events/s")
+    parser.add_argument("--cost-factor", type=float, default=4.5, help="multiplies every operator's cost")
+    parser.add_argument("--key-fraction", type=float, default=0.004)
+    parser.add_argument("--state-bytes-per-key", type=int, default=1500)
+    parser.add_argument("--loss-at-s", type=float, default=35)
     parser.add_argument("--duration-s", type=float, default=70)
     arguments, bench_arguments = parser.parse_known_args()
     arguments.output.mkdir(parents=True, exist_ok=True)
