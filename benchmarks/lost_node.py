@@ -29,7 +29,7 @@ def build_scenario(arguments):
         if "key_count" in table:
             table["key_count"] = round(table["key_count"] * arguments.key_fraction)
     del source["curve"], source["curve_start_s"], scenario["target_utilization"]
-    source.update(peak_rate=arguments.rate, partitions=256, zipf_exponent=0.4)
+    source.update(peak_rate=arguments.rate, partitions=128, zipf_exponent=0.4)
     job.update(key_groups=1024, per_record=True)
     scenario.update(name="lost-node", duration_s=arguments.duration_s, warmup_s=arguments.loss_at_s - 10)
     scenario["cluster"].update(slots_per_node=2, memory_per_node_mb=8192, max_nodes=80, store_latency_s=0.07)
@@ -43,11 +43,13 @@ def print_results(output_directory, loss_at_s):
             if "in seconds after the" in line:
                 print(re.sub(r"; the last, [^)]*", "", json.loads(line)["event"]))
     report = json.loads((output_directory / "report.json").read_text())
-    lags_s = {}
+    lags_s, backlogs_s = {}, {}
     for point in report["timeline"]:
         if (step := (point["t_s"] - loss_at_s) // 2) >= -3:
             lags_s[step] = max(lags_s.get(step, 0), point["freshness_s"])
+            backlogs_s[step] = max(backlogs_s.get(step, 0), point["backlog"] / max(1, point["source_rate"]))
     print("lag in steps of 2 s, from 6 s before the loss:", *(f"{lag_s:.1f}" for lag_s in lags_s.values()))
+    print("backlog in seconds of input:", *(f"{backlog_s:.1f}" for backlog_s in backlogs_s.values()))
     for each in report["rescale_history"]:
         start_s, end_s = each["decided_s"] - loss_at_s, each["finished_s"] - loss_at_s
         print(f"rescale from {start_s:.0f} to {end_s:.0f} s: {each['reason'][:90]}")
