@@ -80,6 +80,7 @@ def start_deployment(directory):
             store_url=minio.create_url(),
             environment=ROLE_ENVIRONMENT | {"AWS_ENDPOINT_URL": f"http://{SERVICE_ADDRESS}:{store_proxy.port}"},
             node_size=NODE_SIZE,
+            zones=("a", "b", "c"),
             max_nodes=7,
             controller_count=2,
             coordinator_count=3,

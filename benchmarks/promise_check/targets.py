@@ -24,7 +24,6 @@ SLOW_SPEED_RANGE = (0.1, 0.6)
 LOAN_TIMEOUT_S, INTERIM_TIMEOUT_S = 3, 8
 # From the start of a shift's epoch: before its transfers, during its reads of values, and after its checkpoint.
 SHIFT_DELAYS_S = (0, 0, 0.02, 0.1, 0.3, 1)
-ZONE_COUNT = 3
 FLAP_DOWN_S, FLAP_UP_S = 2.5, 2.0
 
 
@@ -123,11 +122,14 @@ class TargetCatalog:
         return [target for target in targets if target.name in names]
 
     def _create_zone_target(self, action):
-        """Return a third of the nodes, a coordinator, the leading controller and etcd's leader."""
-        nodes = self.list_targets("node", action)[self._random.randrange(ZONE_COUNT) :: ZONE_COUNT]
-        coordinator = self._random.choice(self.list_targets("coordinator", action))
+        """Return the nodes and the coordinator of one zone, the leading controller and etcd's leader."""
+        zone = self._random.choice(self._cluster.options.zones)
+        processes = [*self._cluster.get_agents().values(), *self._cluster.coordinators]
+        names = {process.name for process in processes if process.spec.config.access.zone == zone}
+        targets = [*self.list_targets("node", action), *self.list_targets("coordinator", action)]
+        members = [target for target in targets if target.name in names]
         controller = max(self.list_targets("controller", action), key=self._get_election_time)
-        return combine_targets("zone", [*nodes, coordinator, controller, *self.list_targets("etcd-leader", action)])
+        return combine_targets("zone", [*members, controller, *self.list_targets("etcd-leader", action)])
 
     def _get_election_time(self, controller):
         lines = (self._cluster.directory.logs / f"{controller.name}.log").read_text(errors="replace").splitlines()

@@ -14,7 +14,8 @@ from lightkube.utils.quantity import parse_quantity
 
 from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.config import ClusterAccess
-from streamscale.cluster.providers.kubernetes import NODE_ID_LABEL, TEMPLATE_LABEL
+from streamscale.cluster.providers.base import ZoneChoice
+from streamscale.cluster.providers.kubernetes import NODE_ID_LABEL, TEMPLATE_LABEL, ZONE_LABEL, restrict_zone
 from streamscale.cluster.resource_limits import WORKER_MEMORY_FRACTION
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.protocol.worker import JobProgram
@@ -190,6 +191,24 @@ def test_default_agent_fits_a_default_eks_machine_with_a_memory_margin():
         assert parse_quantity(str(container.resources.requests[name])) <= parse_quantity(allocatable)
     assert "--node-memory-mb=2048" in container.args
     assert parse_quantity(container.resources.limits["memory"]) >= (2048 << 20) / WORKER_MEMORY_FRACTION
+
+
+@pytest.mark.parametrize(
+    ("name", "choice", "expected_zone"),
+    [("chosen", ZoneChoice("west"), "west"), ("excluded", ZoneChoice(excluded_zones=("west", "north")), "east")],
+)
+def test_agent_pod_starts_in_an_allowed_zone(release, name, choice, expected_zone):
+    client = release.kubernetes
+    for zone in ("east", "west", "north"):
+        create_machine(client, f"{name}-{zone}", "4", "16Gi", "100Gi", pool=name, **{ZONE_LABEL: zone})
+    spec = client.get(PodTemplate, "test-agent").template.spec.to_dict() | {"nodeSelector": {"pool": name}}
+    spec["containers"][0].update(command=["sleep", "600"], args=[])
+    pod = Pod.from_dict({"metadata": {"name": name, "labels": {NODE_ID_LABEL: name}}, "spec": spec})
+    restrict_zone(pod, choice)
+    client.create(pod)
+    assert wait_until(lambda: client.get(Pod, name).spec.nodeName, 120, interval_s=0.2) == f"{name}-{expected_zone}"
+    assert client.get(Pod, name).metadata.labels[ZONE_LABEL] == expected_zone
+    client.delete(Pod, name)
 
 
 def test_uninstall_deletes_the_agent_pods(release):

@@ -38,6 +38,7 @@ agent:
   # Kubernetes' syntax. File sources and sinks need a ReadWriteMany volume.
   volumes: []
   volumeMounts: []
+  zones: []  # values of topology.kubernetes.io/zone to spread agents over; without any, the scheduler chooses
   port: 7342
   workerPorts: 7400-8399
   terminationGracePeriodSeconds: 120  # the agent drains for at most 5 s less

@@ -50,6 +50,13 @@ def add_parser(subparsers: Subparsers) -> None:
     providers.add_argument("--start-command", metavar="COMMAND", help="starts a machine whose agent has that ID")
     group.add_argument("--stop-command", metavar="COMMAND", help="stops it; must also succeed if it does not exist")
     group.add_argument(
+        "--node-zones",
+        type=role_arguments.parse_zones,
+        default=(),
+        metavar="ZONE,...",
+        help="spread new nodes over these zones; the start command gets one as $STREAMSCALE_ZONE",
+    )
+    group.add_argument(
         "--node-startup-s",
         type=parse_number,
         metavar="SECONDS",
@@ -72,6 +79,8 @@ def run_controller(arguments: argparse.Namespace) -> None:
         provider = CommandProviderConfig(start_command=arguments.start_command, stop_command=arguments.stop_command)
     elif arguments.pod_template:
         provider = KubernetesProviderConfig(pod_template=arguments.pod_template)
+    elif arguments.node_zones:
+        raise InvalidInputError("--node-zones needs --start-command or --pod-template; a pool's agents have --zone")
     default_startup_s = (
         provider.startup_delay_s if isinstance(provider, PoolProviderConfig) else DEFAULT_MACHINE_STARTUP_S
     )
@@ -81,6 +90,7 @@ def run_controller(arguments: argparse.Namespace) -> None:
         port=arguments.port,
         provider=provider,
         node_size=role_arguments.build_node_size(arguments),
+        node_zones=arguments.node_zones,
         max_nodes=arguments.max_nodes,
         min_nodes=arguments.min_nodes,
         min_spare_slots=arguments.min_spare_slots,

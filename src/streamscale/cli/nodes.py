@@ -24,6 +24,7 @@ def run_nodes(arguments: argparse.Namespace) -> None:
         (
             node.node_id,
             node.state,
+            node.zone,
             format_time(node.requested_at_s),
             node.slot_count,
             f"{node.reserved_slots:.2f}",
@@ -32,7 +33,7 @@ def run_nodes(arguments: argparse.Namespace) -> None:
         )
         for node in nodes
     ]
-    print_table(("NODE", "STATE", "REQUESTED (UTC)", ">SLOTS", ">RESERVED", ">SPEED", "JOBS"), rows)
+    print_table(("NODE", "STATE", "ZONE", "REQUESTED (UTC)", ">SLOTS", ">RESERVED", ">SPEED", "JOBS"), rows)
     cluster = client.get_cluster_status()
     print_text(
         f"\nSpare slots: {cluster.spare_slots} (target {cluster.spare_target_slots:.1f}). {cluster.spare_reason}"

@@ -17,6 +17,7 @@ ACCESS_OPTIONS = {
     "credentials": ("DIRECTORY", "the directory that `streamscale certificates` created", None),
     "bind-host": ("HOST", f"the address to listen on; {LOOPBACK_HOST} by default", LOOPBACK_HOST),
     "advertise-host": ("HOST", "the address that other hosts connect to; --bind-host by default", ""),
+    "zone": ("NAME", "this host's availability zone, or another group of hosts that can fail together", ""),
 }
 
 
@@ -42,6 +43,7 @@ def build_access(arguments: argparse.Namespace) -> ClusterAccess:
         credentials_directory=os.path.abspath(arguments.credentials),
         bind_host=arguments.bind_host,
         advertise_host=advertise_host,
+        zone=arguments.zone.strip(),
     )
 
 
@@ -90,6 +92,13 @@ def add_node_count_arguments(parser: argparse.ArgumentParser, default_max_nodes:
 def validate_node_counts(arguments: argparse.Namespace) -> None:
     if arguments.min_nodes > arguments.max_nodes:
         raise InvalidInputError(f"--min-nodes {arguments.min_nodes} exceeds --max-nodes {arguments.max_nodes}")
+
+
+def parse_zones(text: str) -> tuple[str, ...]:
+    zones = tuple(dict.fromkeys(zone.strip() for zone in text.split(",")))
+    if not all(zones):
+        raise argparse.ArgumentTypeError(f"{text!r} has an empty zone name; expected ZONE,ZONE,...")
+    return zones
 
 
 def parse_port(text: str) -> int:

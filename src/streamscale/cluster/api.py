@@ -203,6 +203,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     reserved_slots: float = 0.0
     jobs: list[str] = []
     speed: float = 1.0  # measured, relative to a normal node; 0 if it cannot reach the store or a peer
+    zone: str = ""
 
 
 class NodeLedgerEntry(msgspec.Struct, kw_only=True):

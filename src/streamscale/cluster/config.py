@@ -16,6 +16,7 @@ class ClusterAccess(msgspec.Struct, frozen=True, kw_only=True):
     credentials_directory: str
     bind_host: str = LOOPBACK_HOST
     advertise_host: str = LOOPBACK_HOST
+    zone: str = ""  # processes with the same one can fail together; empty if it is unknown
 
 
 class NodeSize(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,6 +60,7 @@ class ControllerConfig(msgspec.Struct, frozen=True, kw_only=True, tag="controlle
     port: int = DEFAULT_API_PORT  # 0 picks a free port
     provider: ProviderConfig = PoolProviderConfig()
     node_size: NodeSize = NodeSize()
+    node_zones: tuple[str, ...] = ()  # over which requests are spread; without any, the provider chooses
     max_nodes: int = 8
     min_nodes: int = 0
     min_spare_slots: int = 0

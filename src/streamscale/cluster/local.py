@@ -10,6 +10,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
+from msgspec.structs import replace
+
 from streamscale.cluster.client import ClusterClient, format_api_url
 from streamscale.cluster.config import (
     AgentConfig,
@@ -50,6 +52,7 @@ class LocalClusterOptions:
     port: int = 0  # of the first controller's API; 0 picks a free port
     provider: ProviderConfig | None = None  # default: local agent processes
     node_size: NodeSize = field(default_factory=NodeSize)
+    zones: tuple[str, ...] = ()  # nodes are spread over them, and coordinators take them in turn
     max_nodes: int = 8
     min_nodes: int = 0
     min_spare_slots: int = 0
@@ -110,6 +113,7 @@ class LocalCluster:
             port=self._reserve_port(0 if self.controllers else options.port),
             provider=options.provider or local_provider,
             node_size=options.node_size,
+            node_zones=options.zones,
             max_nodes=options.max_nodes,
             min_nodes=options.min_nodes,
             min_spare_slots=options.min_spare_slots,
@@ -124,7 +128,9 @@ class LocalCluster:
 
     def start_coordinator(self) -> RoleProcess:
         name = f"coordinator-{len(self.coordinators)}"
-        self.coordinators.append(self._start_process(name, CoordinatorConfig(access=self.access, coordinator_id=name)))
+        zones = self.options.zones or ("",)
+        access = replace(self.access, zone=zones[len(self.coordinators) % len(zones)])
+        self.coordinators.append(self._start_process(name, CoordinatorConfig(access=access, coordinator_id=name)))
         return self.coordinators[-1]
 
     def restart_exited_processes(self) -> None:

@@ -6,6 +6,7 @@ attempt of the jobs on it, so nothing is ever resent on a later connection. Work
 """
 
 import zlib
+from collections.abc import Mapping
 
 import msgspec
 
@@ -148,6 +149,7 @@ class AgentHello(msgspec.Struct, tag=True):
     node_id: str
     status: NodeStatus
     address: str = ""  # the agent's own port, on which a coordinator probes it
+    zone: str = ""
     protocol_version: int = PROTOCOL_VERSION
 
 
@@ -171,11 +173,16 @@ class PeerStatus(msgspec.Struct):
     shards: list[str]  # those that it runs, sorted
     large_shards: list[str] = []  # those whose logs a standby follows
     is_isolated: bool = False  # it reaches no agent, or not the checkpoint store
+    zone: str = ""
 
-    def select_adopted_shards(self, adopter_id: str, live_ids: set[str]) -> list[str]:
-        """Return the shards that adopter_id takes if this peer fails, and the others of live_ids do not."""
-        members = sorted({adopter_id, *(live_ids - {self.coordinator_id})})
-        return self.shards[members.index(adopter_id) :: len(members)]
+    def select_adopted_shards(self, adopter_id: str, zones: Mapping[str, str]) -> list[str]:
+        """Return the shards that adopter_id takes if this peer fails. zones has every working coordinator's, by ID.
+
+        Those in this peer's zone may have failed with it, so they take shards only if there is no other.
+        """
+        members = sorted(zones.keys() - {self.coordinator_id})
+        members = [key for key in members if not self.zone or zones[key] != self.zone] or members
+        return self.shards[members.index(adopter_id) :: len(members)] if adopter_id in members else []
 
 
 class SummaryBatch(msgspec.Struct):

@@ -166,6 +166,7 @@ class NodeRecord(msgspec.Struct, frozen=True):
     capacity: NodeCapacity
     exit_at_s: float | None = None  # after SIGTERM: the agent exits at this Unix time, or once the node is drained
     instance_id: str = ""  # differs for each agent process
+    zone: str = ""
 
 
 class CoordinatorRecord(msgspec.Struct, frozen=True):

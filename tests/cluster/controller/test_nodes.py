@@ -29,7 +29,7 @@ class RecordingProvider(NodeProvider):
         self.running = set()
         self.error = None
 
-    async def start_node(self, node_id):
+    async def start_node(self, node_id, choice):
         assert await self.metadata.list_entries(allocations.ALLOCATION_PREFIX + node_id)
         self.running.add(node_id)
         if self.error:
@@ -95,6 +95,20 @@ async def test_write_that_timed_out_and_applied_is_not_applied_again(tmp_path, m
 
         monkeypatch.setattr(term.metadata, "compare_and_swap", apply_then_time_out)
         assert (await term.compare_and_swap("key", ABSENT_REVISION, b"request")).value == b"cleared by the coordinator"
+
+
+async def test_pool_replaces_a_requested_agent_at_once_if_its_registration_expires(tmp_path):
+    provider = PoolProvider()
+    async with start_manager(tmp_path, provider, startup_delay_s=3600) as manager:
+        for node_id in ("a1", "a2", "b1"):
+            await register_agent(provider, node_id, zone=node_id[0])
+        await wait_until_async(lambda: len(manager.mirror.entries) == 3)
+        manager.request_nodes(2, (), time.time())
+        assert {key: node.allocation.zone for key, node in manager.nodes.items()} == {"a1": "a", "b1": "b"}
+        for entry in await provider.metadata.list_entries(NODE_PREFIX):
+            await provider.metadata.delete(entry.key, entry.revision)
+        await wait_until_async(lambda: not manager.mirror.entries)
+        await wait_until_async(lambda: not get_states(manager))
 
 
 async def test_requests_that_outlive_their_controller_are_adopted_or_released(tmp_path):

@@ -27,11 +27,11 @@ async def test_silent_peer_fails_before_the_timeout_only_if_its_host_is_unreacha
     with closing(await listen(credentials, lambda connection, _: connection.send([frame]), lambda _: None)) as listener:
         task = asyncio.create_task(monitor.run(lambda: [listener.address]))
         await wait_until_async(lambda: is_reachable.await_count > 1 and monitor.is_run_by_peer("a"))
-        assert (monitor.list_standby_shards("own"), on_failure.await_count) == ({"b"}, 0)
+        assert (monitor.list_standby_shards("own", ""), on_failure.await_count) == ({"b"}, 0)
         is_reachable.return_value = False
         await wait_until_async(lambda: on_failure.await_count)
         task.cancel()
-    on_failure.assert_awaited_with(STATUS, set())
+    on_failure.assert_awaited_with(STATUS, {})
 
 
 async def test_isolated_peer_fails_only_once_this_coordinator_is_not_isolated(tmp_path, monkeypatch):
@@ -45,15 +45,22 @@ async def test_isolated_peer_fails_only_once_this_coordinator_is_not_isolated(tm
             status = PeerStatus("peer", [shard], [shard], is_isolated=True)
             for _ in range(peers.ISOLATED_STATUS_COUNT):
                 connections[0].send([msgspec.msgpack.encode(status)])
-            await wait_until_async(lambda shard=shard: monitor.list_standby_shards("own") == {shard})
+            await wait_until_async(lambda shard=shard: monitor.list_standby_shards("own", "") == {shard})
             await asyncio.sleep(0.3)
         await wait_until_async(lambda: on_failure.await_count)
         task.cancel()
-    on_failure.assert_awaited_once_with(status, set())
+    on_failure.assert_awaited_once_with(status, {})
 
 
 def test_each_shard_of_a_failed_peer_has_one_adopter():
-    assert [STATUS.select_adopted_shards(each, {"peer", "x", "y"}) for each in "xy"] == [["a", "c"], ["b"]]
+    zones = dict.fromkeys(["peer", "x", "y"], "")
+    assert [STATUS.select_adopted_shards(each, zones) for each in "xy"] == [["a", "c"], ["b"]]
+
+
+def test_coordinator_in_the_zone_of_a_failed_peer_adopts_only_if_there_is_no_other():
+    status = msgspec.structs.replace(STATUS, zone="east")
+    assert [status.select_adopted_shards(each, {"x": "east", "y": "west"}) for each in "xy"] == [[], ["a", "b", "c"]]
+    assert [status.select_adopted_shards(each, {"x": "east", "y": "east"}) for each in "xy"] == [["a", "c"], ["b"]]
 
 
 async def test_takeover_gets_the_replica_of_a_followed_shard(tmp_path, monkeypatch):

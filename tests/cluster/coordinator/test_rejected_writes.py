@@ -13,9 +13,11 @@ from tests.support.waiting import wait_until_async
 async def test_coordinator_that_cannot_write_offers_itself_to_no_peer(object_store, monkeypatch):
     for method in ("put", "create"):
         monkeypatch.setattr(object_store, method, mock.Mock(side_effect=StoreUnavailableError("the store is full")))
-    service = _Service(mock.Mock(coordinator_id="second"), object_store, mock.Mock(), mock.Mock())
+    service = _Service(
+        mock.Mock(coordinator_id="second", access=mock.Mock(zone="")), object_store, mock.Mock(), mock.Mock()
+    )
     monkeypatch.setattr(service._core.nodes.liveness, "has_recent_heartbeat", lambda _: True)
-    assert not await service._adopt_shards(PeerStatus("first", ["s0"], [], True), set())
+    assert not await service._adopt_shards(PeerStatus("first", ["s0"], [], True), {})
 
     def is_isolated():
         service._store_monitor.run_tick(is_blocked=True)

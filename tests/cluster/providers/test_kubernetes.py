@@ -8,7 +8,7 @@ from lightkube import ApiError
 from lightkube.resources.core_v1 import Pod, PodTemplate
 
 from streamscale.cluster.providers import kubernetes
-from streamscale.cluster.providers.base import ProviderError
+from streamscale.cluster.providers.base import ProviderError, ZoneChoice
 
 
 def create_client(*conflict_reasons):
@@ -22,14 +22,16 @@ def create_client(*conflict_reasons):
 @pytest.mark.parametrize(("reason", "expected_request_count"), [("AlreadyExists", 1), ("Conflict", 2)])
 async def test_only_an_existing_pod_counts_as_created(reason, expected_request_count):
     client = create_client(reason)
-    await kubernetes.KubernetesProvider(client, "agent").start_node("a")
+    await kubernetes.KubernetesProvider(client, "agent").start_node("a", ZoneChoice())
     assert client.create.call_count == expected_request_count
 
 
 async def test_persistent_quota_conflict_fails_the_request(monkeypatch):
     monkeypatch.setattr(kubernetes, "MAX_CONFLICT_COUNT", 1)
     with pytest.raises(ProviderError, match="resourcequotas"):
-        await kubernetes.KubernetesProvider(create_client("Conflict", "Conflict"), "agent").start_node("a")
+        await kubernetes.KubernetesProvider(create_client("Conflict", "Conflict"), "agent").start_node(
+            "a", ZoneChoice()
+        )
 
 
 async def test_terminating_pod_is_not_adopted():

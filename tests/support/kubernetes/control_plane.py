@@ -40,6 +40,7 @@ class ControlPlane:
         self._start_server(
             f"kube-apiserver --etcd-servers={client_url} --bind-address=127.0.0.1 --advertise-address=127.0.0.1 "
             f"--endpoint-reconciler-type=none --secure-port={self._port} --cert-dir=. --token-auth-file=tokens.csv "
+            "--feature-gates=PodTopologyLabelsAdmission=true "  # the default from Kubernetes 1.35
             "--authorization-mode=RBAC --service-cluster-ip-range=192.0.2.0/24 --service-account-key-file=accounts.key "
             f"--service-account-signing-key-file=accounts.key --service-account-issuer=https://127.0.0.1:{self._port}"
         )

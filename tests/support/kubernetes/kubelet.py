@@ -16,6 +16,7 @@ from lightkube import ApiError
 from lightkube.operators import not_equal
 from lightkube.resources.core_v1 import Node, Pod, Secret, ServiceAccount
 
+from streamscale.cluster.providers.kubernetes import ZONE_LABEL
 from streamscale.cluster.server_process import ServerProcess
 
 NODE_NAME = "test-node"
@@ -76,6 +77,7 @@ class PodProcess:
 
     def _build_environment(self, pod):
         fields = {"metadata.name": pod.metadata.name, "status.podIP": self.address}
+        fields[f"metadata.labels['{ZONE_LABEL}']"] = ""  # A kubelet gives an absent label as an empty string.
         fields |= {f"metadata.labels['{name}']": value for name, value in pod.metadata.labels.items()}
         environment = {}
         for source in self._container.envFrom or ():

@@ -57,6 +57,9 @@ containers:
             fieldPath: {{ eq .role "agent" | ternary "metadata.labels['streamscale/node-id']" "metadata.name" }}
       - name: STREAMSCALE_ADVERTISE_HOST
         valueFrom: { fieldRef: { fieldPath: status.podIP } }
+      # Kubernetes 1.35 and later copy this label from the pod's machine. Without the label, the variable is empty.
+      - name: STREAMSCALE_ZONE
+        valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
       - { name: STREAMSCALE_BIND_HOST, value: {{ quote $values.bindHost }} }
       - { name: STREAMSCALE_METADATA, value: {{ required "set metadata" $values.metadata | quote }} }
       - { name: STREAMSCALE_STORE, value: {{ required "set store" $values.store | quote }} }

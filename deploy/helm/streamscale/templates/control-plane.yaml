@@ -36,6 +36,9 @@ spec:
             - --pod-template={{ $.Release.Name }}-agent
             - --max-nodes={{ $values.maxNodes }}
             - --node-startup-s={{ $values.nodeStartupSeconds }}
+            {{- with $.Values.agent.zones }}
+            - --node-zones={{ join "," . }}
+            {{- end }}
             {{- include "streamscale.nodeSizeArguments" $.Values.agent | nindent 12 }}
             {{- end }}
             {{- range $values.extraArgs }}

@@ -64,9 +64,11 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
         )
         stack.callback(listener.close)
         address = format_address(access.advertise_host, listener.port)
-        record = NodeRecord(config.node_id, address, capacity, instance_id=secrets.token_hex(8))
+        record = NodeRecord(config.node_id, address, capacity, instance_id=secrets.token_hex(8), zone=access.zone)
         links = CoordinatorLinks(
-            credentials, lambda: AgentHello(config.node_id, condition.get_status(), record.address), node.handle_command
+            credentials,
+            lambda: AgentHello(config.node_id, condition.get_status(), record.address, access.zone),
+            node.handle_command,
         )
         terminating = asyncio.Event()
         if config.drain_timeout_s:

@@ -8,6 +8,8 @@ PARTIAL_FAILURE_TIMEOUT_S = 15.0
 # A slow node is not replaced by a pool agent that was itself slow or failed within this time.
 UNHEALTHY_AGENT_TIMEOUT_S = 600.0
 
+AgentRank = tuple[float, int]
+
 
 class AgentHealth:
     def __init__(self, agent_ids: Collection[str]) -> None:
@@ -44,7 +46,7 @@ class AgentHealth:
     def is_healthy(self, node_id: str) -> bool:
         return time.time() - self._unhealthy_at_s.get(node_id, 0.0) > UNHEALTHY_AGENT_TIMEOUT_S
 
-    def sort_by_preference(self, slot_counts: Mapping[str, int]) -> list[str]:
-        """Return the agents without a partial failure, largest first. Slow or failed ones come last, in that order."""
-        working_ids = (key for key in slot_counts if not self.has_partial_failure(key))
-        return sorted(working_ids, key=lambda key: (self._unhealthy_at_s.get(key, 0.0), -slot_counts[key], key))
+    def rank_agents(self, slot_counts: Mapping[str, int]) -> dict[str, AgentRank]:
+        """Return the agents without a partial failure, by ID. Large ones rank first, and slow or failed ones last."""
+        working_ids = (key for key in sorted(slot_counts) if not self.has_partial_failure(key))
+        return {key: (self._unhealthy_at_s.get(key, 0.0), -slot_counts[key]) for key in working_ids}

@@ -30,6 +30,7 @@ class Allocation(msgspec.Struct, frozen=True):
     is_draining: bool = False
     released_at_s: float | None = None
     drained_instance_id: str | None = None  # of the agent process that was registered when the drain was requested
+    zone: str = ""  # the requested one, and then its agent's
 
     @property
     def key(self) -> str:

@@ -135,6 +135,7 @@ async def list_nodes(leader: Leader, caller: Caller = CLUSTER_CALLER) -> list[ap
             reserved_slots=sum(footprint.reserved_slots for footprint in footprints[node_id].values()),
             jobs=sorted(filter(caller.can_see, footprints[node_id])),
             speed=leader.driver.get_node_speed(node_id),
+            zone=node.allocation.zone,
         )
         for node_id, node in leader.nodes.nodes.items()
     ]

@@ -15,9 +15,10 @@ from streamscale.cluster.config import ControllerConfig, PoolProviderConfig
 from streamscale.cluster.controller.agent_health import AgentHealth
 from streamscale.cluster.controller.allocations import Allocation, AllocationStore, HeldNode
 from streamscale.cluster.controller.election import Term
+from streamscale.cluster.controller.zones import ZoneTracker
 from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry
 from streamscale.cluster.metadata.mirror import PrefixMirror
-from streamscale.cluster.providers.base import NodeProvider, ProviderError
+from streamscale.cluster.providers.base import NodeProvider, ProviderError, ZoneChoice
 from streamscale.cluster.records import NODE_PREFIX, NodeRecord, build_node_capacity, decode_record
 from streamscale.control.provisioning import is_request_overdue
 from streamscale.control.time_compression import build_timing
@@ -61,6 +62,7 @@ class NodeManager:
         self._tasks = tasks
         self._agents: dict[str, NodeRecord] = {}
         self.health = AgentHealth(self._agents.keys())
+        self._zones = ZoneTracker(self.nodes, config.node_zones)
         self.allocations = AllocationStore(term)
         self._stopped_at_s: dict[str, float] = {}  # of released nodes whose agents are still registered
         self._request_permits = asyncio.Semaphore(MAX_CONCURRENT_AGENT_REQUESTS)
@@ -155,8 +157,11 @@ class NodeManager:
             if node_id is None:
                 self.provisioning_error = "the pool has no idle agent; start one with `streamscale agent`"
                 return
-            self.nodes[node_id] = node = HeldNode(Allocation(node_id, now_s))
-            node.operation = self._tasks.create_task(self._start_node(node))
+            choice = (
+                ZoneChoice(self._agents[node_id].zone) if self._provider.is_pool else self._zones.choose_zone(now_s)
+            )
+            self.nodes[node_id] = node = HeldNode(Allocation(node_id, now_s, zone=choice.zone))
+            node.operation = self._tasks.create_task(self._start_node(node, choice))
 
     def release_nodes(self, node_ids: Collection[str]) -> None:
         for node_id in self.nodes.keys() & node_ids:
@@ -201,6 +206,8 @@ class NodeManager:
             if node.operation and not node.operation.done():
                 continue
             if node_id in self._agents and now_s >= node.suspected_until_s:
+                if node.lost_since_s is not None:
+                    self._zones.record_working_node(node.allocation.zone)
                 node.lost_since_s = None
             elif self._provider.is_node_stopped(node_id):
                 if self._is_awaiting_agent(node):
@@ -211,6 +218,8 @@ class NodeManager:
                 node.lost_since_s = node.lost_since_s or now_s
                 if now_s - node.lost_since_s > LOST_NODE_TIMEOUT_S and node_id not in used_node_ids:
                     node.is_release_requested = True
+            elif self._provider.is_pool and self._is_awaiting_agent(node) and node_id not in used_node_ids:
+                node.is_release_requested = True  # Its agent was still registered after it had failed.
             if node.state == "releasing":
                 node.releasing_since_s = node.releasing_since_s or now_s
                 node.operation = self._tasks.create_task(self._release_node(node))
@@ -224,6 +233,7 @@ class NodeManager:
         for node_id in self._provider.select_nodes_to_drain(self._config.node_startup_s, now_s):
             if (held := self.nodes.get(node_id)) and (not held.operation or held.operation.done()):
                 held.operation = self._tasks.create_task(self.allocations.save_allocation(held, is_draining=True))
+        self._zones.observe_losses(now_s)
         self._used_node_ids = used_node_ids
         self._is_growth_blocked = self._compute_is_growth_blocked(used_node_ids, now_s)
 
@@ -235,7 +245,8 @@ class NodeManager:
 
     def _list_idle_agents(self) -> list[str]:
         node_ids = self._agents.keys() - self.nodes.keys()
-        return self.health.sort_by_preference({key: self._agents[key].capacity.slot_count for key in node_ids})
+        ranks = self.health.rank_agents({key: self._agents[key].capacity.slot_count for key in node_ids})
+        return self._zones.sort_idle_agents({key: self._agents[key].zone for key in ranks}, ranks, time.time())
 
     def _list_withheld_agents(self) -> set[str]:
         """Return the agents that a coordinator must not take for a recovery while they are idle."""
@@ -255,10 +266,10 @@ class NodeManager:
             for node_id, node in unusable.items()
         )
 
-    async def _start_node(self, node: HeldNode) -> None:
+    async def _start_node(self, node: HeldNode, choice: ZoneChoice) -> None:
         await self.allocations.save_allocation(node)
         try:
-            await self._provider.start_node(node.allocation.node_id)
+            await self._provider.start_node(node.allocation.node_id, choice)
         except (ProviderError, OSError) as error:
             self._record_start_failure(node, str(error))
 
@@ -271,6 +282,7 @@ class NodeManager:
         error = self._provider.get_start_problem(node.allocation.node_id) or error
         logger.warning("node request failed", node_id=node.allocation.node_id, error=error)
         node.is_release_requested, self.provisioning_error = True, error
+        self._zones.record_start_failure(node.allocation.zone, time.time())
         if time.time() >= self._next_request_at_s:  # the failures of one batch of requests count once
             self._failure_count += 1
             backoff_s = compute_backoff_s(self._failure_count, 2.0, MAX_REQUEST_BACKOFF_S) / self._config.time_scale
@@ -292,7 +304,8 @@ class NodeManager:
             if self._provider.is_pool:
                 async with self._request_permits:
                     await cancel_release(agent.address, self._credentials, agent.node_id)
-            await self.allocations.save_allocation(node, state="ready")
+            await self.allocations.save_allocation(node, state="ready", zone=agent.zone or node.allocation.zone)
+            self._zones.record_working_node(node.allocation.zone)
 
     async def _release_node(self, node: HeldNode) -> None:
         node_id = node.allocation.node_id

@@ -9,6 +9,7 @@ from streamscale.cluster.coordinator.recovery.flapping import FlapDetector
 from streamscale.cluster.coordinator.recovery.liveness import SilenceDetector
 from streamscale.cluster.coordinator.recovery.start_spreading import StartSpreader
 from streamscale.cluster.coordinator.recovery.store_faults import StoreFaultDetector
+from streamscale.cluster.coordinator.recovery.zone_faults import ZoneFaultDetector
 from streamscale.cluster.node_protocol import HostedJob, NodeStatus
 from streamscale.scheduler.demand import NodeResources
 
@@ -17,6 +18,7 @@ from streamscale.scheduler.demand import NodeResources
 class _Node:
     status: NodeStatus
     resources: NodeResources | None = None  # cached
+    zone: str = ""
 
 
 class NodeTable:
@@ -27,6 +29,7 @@ class NodeTable:
         self.disk_faults: dict[str, str] = {}  # NodeStatus.disk_error by node ID
         self.vacating_ids: set[str] = set()
         self.flaps = FlapDetector()
+        self._zone_faults = ZoneFaultDetector()
         self.start_spreader = StartSpreader()
         self.liveness = SilenceDetector(now_s)
         self.store_faults = StoreFaultDetector(self.liveness, self._nodes.__len__)
@@ -39,7 +42,11 @@ class NodeTable:
         self.liveness.add_node(node_id, now_s)
         self.update_status(node_id, status, now_s)
 
+    def set_zone(self, node_id: str, zone: str) -> None:
+        self._nodes[node_id].zone = zone
+
     def remove_node(self, node_id: str) -> None:
+        self._zone_faults.record_loss(node_id, self._nodes[node_id].zone, self.liveness.get_heartbeat_time_s(node_id))
         self._remove_host(node_id, self._nodes.pop(node_id).status.jobs)
         self.liveness.remove_node(node_id)
         self.store_faults.remove_node(node_id)
@@ -122,7 +129,9 @@ class NodeTable:
         resources = {
             node_id: self.get_free_resources(node_id)
             for node_id, node in self._nodes.items()
-            if node.status.is_accepting and self.liveness.is_responsive(node_id, now_s)
+            if node.status.is_accepting
+            and self.liveness.is_responsive(node_id, now_s)
+            and not self._zone_faults.is_unconfirmed(node.zone, self.liveness.get_heartbeat_time_s(node_id))
         }
         for node_id in excluded:
             resources.pop(node_id, None)

@@ -3,6 +3,14 @@
 import secrets
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Sequence
+from typing import NamedTuple
+
+
+class ZoneChoice(NamedTuple):
+    """Where a requested machine may start."""
+
+    zone: str = ""  # empty if the provider chooses
+    excluded_zones: tuple[str, ...] = ()  # only without zone
 
 
 class ProviderError(Exception):
@@ -18,7 +26,7 @@ class NodeProvider(ABC):
         return f"node-{secrets.token_hex(4)}"
 
     @abstractmethod
-    async def start_node(self, node_id: str) -> None:
+    async def start_node(self, node_id: str, choice: ZoneChoice) -> None:
         """Start a machine whose agent registers as node_id. Called at most once for each request."""
 
     @abstractmethod

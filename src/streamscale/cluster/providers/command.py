@@ -7,7 +7,7 @@ import tempfile
 from contextlib import suppress
 
 from streamscale.cluster.config import CommandProviderConfig
-from streamscale.cluster.providers.base import NodeProvider, ProviderError
+from streamscale.cluster.providers.base import NodeProvider, ProviderError, ZoneChoice
 from streamscale.redaction import mark_private
 
 MAX_CONCURRENT_COMMANDS = 64
@@ -19,15 +19,15 @@ class CommandProvider(NodeProvider):
         self._config = config
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_COMMANDS)
 
-    async def start_node(self, node_id: str) -> None:
+    async def start_node(self, node_id: str, choice: ZoneChoice) -> None:
         async with self._semaphore:
-            await self._run_command("start", self._config.start_command, node_id)
+            await self._run_command("start", self._config.start_command, node_id, choice.zone)
 
     async def stop_node(self, node_id: str) -> None:
         async with self._semaphore:
             await self._run_command("stop", self._config.stop_command, node_id)
 
-    async def _run_command(self, action: str, command: str, node_id: str) -> None:
+    async def _run_command(self, action: str, command: str, node_id: str, zone: str = "") -> None:
         description, timeout_s = f"the {action} command for {node_id}", self._config.command_timeout_s
         # Output goes to a file: a background process that the command leaves would keep a pipe open.
         with tempfile.TemporaryFile() as output:
@@ -36,7 +36,7 @@ class CommandProvider(NodeProvider):
                 stdin=asyncio.subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
-                env={**os.environ, "STREAMSCALE_NODE_ID": node_id},
+                env={**os.environ, "STREAMSCALE_NODE_ID": node_id, "STREAMSCALE_ZONE": zone},
                 start_new_session=True,
             )
             try:

@@ -13,8 +13,10 @@ from lightkube import ApiError, AsyncClient, ConfigError, KubeConfig
 from lightkube.models.core_v1 import (
     Affinity,
     NodeAffinity,
+    NodeSelector,
     NodeSelectorRequirement,
     NodeSelectorTerm,
+    PodSpec,
     PodStatus,
     PreferredSchedulingTerm,
 )
@@ -22,12 +24,14 @@ from lightkube.models.meta_v1 import ObjectMeta, OwnerReference
 from lightkube.resources.core_v1 import Pod, PodTemplate
 
 from streamscale.backoff import compute_backoff_s
-from streamscale.cluster.providers.base import NodeProvider, ProviderError
+from streamscale.cluster.providers.base import NodeProvider, ProviderError, ZoneChoice
 from streamscale.cluster.providers.machine_packing import MachinePacker
 from streamscale.errors import InvalidInputError
 
 TEMPLATE_LABEL = "streamscale/pod-template"
 NODE_ID_LABEL = "streamscale/node-id"
+# Of machines. Kubernetes 1.35 and later copy it to a pod when they schedule it. The chart passes it to each role.
+ZONE_LABEL = "topology.kubernetes.io/zone"
 MAX_CONCURRENT_REQUESTS = 16
 # A watch on a connection that died silently never ends, so pods are listed again at this interval.
 RELIST_INTERVAL_S = 300.0
@@ -64,11 +68,13 @@ class KubernetesProvider(NodeProvider):
         self._held_node_ids: set[str] = set()  # seen to exist, and not yet passed to stop_node
         self._stopping_node_ids: set[str] = set()  # passed to stop_node, and still existing
 
-    async def start_node(self, node_id: str) -> None:
+    async def start_node(self, node_id: str, choice: ZoneChoice) -> None:
         async with self._semaphore:
             with _translate_errors(f"create the pod of {node_id}", "AlreadyExists"):
                 template = await self._client.get(PodTemplate, self._template_name)
-                await self._create_pod(self._build_pod(template, node_id))
+                pod = self._build_pod(template, node_id)
+                restrict_zone(pod, choice)
+                await self._create_pod(pod)
 
     async def _create_pod(self, pod: Pod) -> None:
         """Concurrent updates of a ResourceQuota's usage fail with the same status 409 as an existing name does."""
@@ -153,13 +159,35 @@ class KubernetesProvider(NodeProvider):
         ]
         if (spec := template.template.spec) and (names := sorted(self._packer.emptying_machines)):
             fields = [NodeSelectorRequirement("metadata.name", "NotIn", [name]) for name in names]
-            affinity = spec.affinity = spec.affinity or Affinity()
-            node_affinity = affinity.nodeAffinity = affinity.nodeAffinity or NodeAffinity()
+            node_affinity = _ensure_node_affinity(spec)
             node_affinity.preferredDuringSchedulingIgnoredDuringExecution = [
                 *(node_affinity.preferredDuringSchedulingIgnoredDuringExecution or ()),
                 PreferredSchedulingTerm(NodeSelectorTerm(matchFields=fields), weight=100),
             ]
         return Pod(metadata=metadata, spec=spec)
+
+
+def _ensure_node_affinity(spec: PodSpec) -> NodeAffinity:
+    affinity = spec.affinity = spec.affinity or Affinity()
+    affinity.nodeAffinity = affinity.nodeAffinity or NodeAffinity()
+    return affinity.nodeAffinity
+
+
+def restrict_zone(pod: Pod, choice: ZoneChoice) -> None:
+    """The machines of a failed zone stay schedulable until Kubernetes misses their heartbeats, for almost a minute."""
+    assert pod.metadata and pod.metadata.labels and pod.spec
+    if choice.zone:
+        pod.metadata.labels[ZONE_LABEL] = choice.zone
+        requirement = NodeSelectorRequirement(ZONE_LABEL, "In", [choice.zone])
+    elif choice.excluded_zones:
+        requirement = NodeSelectorRequirement(ZONE_LABEL, "NotIn", list(choice.excluded_zones))
+    else:
+        return
+    affinity = _ensure_node_affinity(pod.spec)
+    selector = affinity.requiredDuringSchedulingIgnoredDuringExecution or NodeSelector([NodeSelectorTerm()])
+    affinity.requiredDuringSchedulingIgnoredDuringExecution = selector
+    for term in selector.nodeSelectorTerms:  # A machine must match one of them.
+        term.matchExpressions = [*(term.matchExpressions or ()), requirement]
 
 
 @contextmanager

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from streamscale.cluster.providers.base import NodeProvider
+from streamscale.cluster.providers.base import NodeProvider, ZoneChoice
 
 
 class PoolProvider(NodeProvider):
@@ -11,7 +11,7 @@ class PoolProvider(NodeProvider):
     def choose_node_id(self, idle_node_ids: Sequence[str]) -> str | None:
         return next(iter(idle_node_ids), None)
 
-    async def start_node(self, node_id: str) -> None:
+    async def start_node(self, node_id: str, choice: ZoneChoice) -> None:
         """The agent is already running."""
 
     async def stop_node(self, node_id: str) -> None:

@@ -33,15 +33,15 @@ def list_requested_nodes(directory: "ClusterDirectory") -> list[str]:
 
 
 def _wrap_start(start_node: Function) -> Function:
-    from streamscale.cluster.providers.base import ProviderError
+    from streamscale.cluster.providers.base import ProviderError, ZoneChoice
 
-    async def start_or_fail(provider: Any, node_id: str) -> None:
+    async def start_or_fail(provider: Any, node_id: str, choice: ZoneChoice) -> None:
         if (path := provider._directory.root / _FILE_NAME).exists():
             fraction, seed = json.loads(path.read_text())
             if _get_generator(seed).random() < fraction:
                 raise ProviderError(f"the request for {node_id} met an injected provisioning failure")
         log_node_request(provider._directory, node_id)
-        await start_node(provider, node_id)
+        await start_node(provider, node_id, choice)
 
     return start_or_fail
 

@@ -59,6 +59,7 @@ class InboundConnections:
             connection.on_frame = partial(self._handle_report, hello.node_id, ClockOffset())
             connection.on_close = partial(self._handle_agent_close, hello.node_id)
             self._core.add_node(hello.node_id, hello.status, self._get_time_s())
+            self._core.nodes.set_zone(hello.node_id, hello.zone)
             self._on_event()
         elif isinstance(hello, PeerHello):
             self._peers.add(connection)

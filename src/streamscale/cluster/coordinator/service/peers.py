@@ -25,10 +25,12 @@ ISOLATED_STATUS_COUNT = 12
 class PeerMonitor:
     """A peer has failed if its connection breaks, or if it is isolated while this coordinator is not.
 
-    on_failure gets its last status and the working peers' IDs, and returns whether its shards were adopted.
+    on_failure gets its last status and the working peers' zones by ID, and returns whether its shards were adopted.
     """
 
-    def __init__(self, credentials: Credentials, on_failure: Callable[[PeerStatus, set[str]], Awaitable[bool]]) -> None:
+    def __init__(
+        self, credentials: Credentials, on_failure: Callable[[PeerStatus, dict[str, str]], Awaitable[bool]]
+    ) -> None:
         self.is_isolated = False  # this coordinator's PeerStatus.is_isolated
         self._credentials = credentials
         self._on_failure = on_failure
@@ -42,20 +44,20 @@ class PeerMonitor:
         peers = {status.coordinator_id: status.is_isolated for status in self._statuses.values()}
         return peers | {own_id: self.is_isolated}
 
-    def list_standby_shards(self, own_id: str) -> set[str]:
-        peer_ids = self._list_working_peers()
+    def list_standby_shards(self, own_id: str, own_zone: str) -> set[str]:
+        zones = self._list_working_peers() | {own_id: own_zone}
         return {
             shard
             for status in self._statuses.values()
-            for shard in status.select_adopted_shards(own_id, peer_ids)
+            for shard in status.select_adopted_shards(own_id, zones)
             if shard in status.large_shards
         }
 
     async def run(self, list_addresses: Callable[[], Iterable[str]]) -> None:
         await keep_connected(list_addresses, self._watch_peer, _DIAL_INTERVAL_S)
 
-    def _list_working_peers(self) -> set[str]:
-        return {status.coordinator_id for status in self._statuses.values() if not status.is_isolated}
+    def _list_working_peers(self) -> dict[str, str]:
+        return {status.coordinator_id: status.zone for status in self._statuses.values() if not status.is_isolated}
 
     async def _watch_peer(self, address: str) -> None:
         silence_s, isolated_count, is_adopted = 0.0, 0, False

@@ -129,7 +129,7 @@ class _Service:
                 tasks.create_task(self._run_ticks())
                 tasks.create_task(self._confirm_store_faults())
                 tasks.create_task(self._peers.run(self._leases.list_peer_addresses))
-                list_standby_shards = partial(self._peers.list_standby_shards, self._config.coordinator_id)
+                list_standby_shards = partial(self._peers.list_standby_shards, self._config.coordinator_id, access.zone)
                 tasks.create_task(self._environment.standby.run(list_standby_shards))
                 tasks.create_task(supervise_collector(access.store_url, self._owns_first_shard))
                 tasks.create_task(self._hand_over_on_signal(asyncio.current_task()))
@@ -165,11 +165,12 @@ class _Service:
         """Its owner collects the garbage of all shards, which share bundles. Two collectors at once are safe."""
         return min(self._core.job_names, default=None) in self._runners
 
-    async def _adopt_shards(self, failed_peer: PeerStatus, live_peer_ids: set[str]) -> bool:
+    async def _adopt_shards(self, failed_peer: PeerStatus, peer_zones: dict[str, str]) -> bool:
         """If this coordinator cannot write or reaches no agent, the peer is no worse off and keeps its shards."""
         if not failed_peer.shards or not self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()):
             return False
-        shards = failed_peer.select_adopted_shards(self._config.coordinator_id, live_peer_ids)
+        own_id = self._config.coordinator_id
+        shards = failed_peer.select_adopted_shards(own_id, peer_zones | {own_id: self._config.access.zone})
         try:
             async with asyncio.timeout(_STORE_PROBE_TIMEOUT_S):
                 await asyncio.to_thread(probe_write, self._environment.store)
@@ -271,8 +272,9 @@ class _Service:
         has_store = not has_error or self._environment.store.is_throttling()  # Throttling would affect a peer too.
         self._peers.is_isolated = not (has_store and self._core.nodes.liveness.has_recent_heartbeat(self._get_time_s()))
         large_shards = [shard for shard, (runner, _) in self._runners.items() if runner.needs_standby]
+        own_id, zone = self._config.coordinator_id, self._config.access.zone
         self._connections.send_status(
-            PeerStatus(self._config.coordinator_id, sorted(self._runners), large_shards, self._peers.is_isolated)
+            PeerStatus(own_id, sorted(self._runners), large_shards, self._peers.is_isolated, zone)
         )
 
     async def _run_ticks(self) -> None:
