@@ -7,7 +7,14 @@ from msgspec.structs import replace
 
 from streamscale.cluster.client import ClusterClient, ReadInterruptedError
 from streamscale.cluster.store_reader import read_frames
-from streamscale.cluster.store_reads import DataFrame, OutputPart, OutputRequest, ReadRequest, create_read_task
+from streamscale.cluster.store_reads import (
+    DataFrame,
+    OutputPart,
+    OutputRequest,
+    ReadRequest,
+    StateChunks,
+    create_read_task,
+)
 
 _RETRY_INTERVAL_S = 0.5
 _MAX_FAILURE_COUNT = 30  # of consecutive attempts that are interrupted within _SHORT_ATTEMPT_S
@@ -30,6 +37,8 @@ def read_job_data(client: ClusterClient, name: str, request: ReadRequest) -> Ite
                         request, job_id=detail.job_id, last_epoch=frame.epoch, last_epoch_part_count=count
                     )
                 yield frame
+                if isinstance(frame, StateChunks):
+                    return
             return
         except ReadInterruptedError:
             failure_count = 0 if time.monotonic() - started_s > _SHORT_ATTEMPT_S else failure_count + 1

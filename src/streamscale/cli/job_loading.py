@@ -83,7 +83,7 @@ def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
         return None
     try:
         _require_shipped_modules(previous)
-        with _load_stored_job(previous.require_program()) as job:
+        with load_stored_job(previous.require_program()) as job:
             return rebuild_graph(job, previous.graph)
     except InvalidInputError as error:
         message = f"the state types and keys are not compared, because the previous code does not load: {error}"
@@ -112,7 +112,7 @@ def verify_input(client: ClusterClient, name: str, version: int) -> None:
             if not (later_program and _has_other_input(program, source, later_program, successor.source)):
                 position.later_partitions = list(dict.fromkeys(position.later_partitions + successor.later_partitions))
     try:
-        with _load_stored_job(program) as job:
+        with load_stored_job(program) as job:
             for source, connector in _get_sources(job).items():
                 if source in positions:
                     position = positions[source]
@@ -130,7 +130,7 @@ def _has_other_input(program: JobProgram, source: str, later_program: JobProgram
     """Return True only if the two sources are shown to list different partitions now."""
 
     def list_partitions(stored: JobProgram, name: str) -> set[str]:
-        with _load_stored_job(stored) as job:
+        with load_stored_job(stored) as job:
             return set(_get_sources(job)[name].list_partitions())
 
     with suppress(Exception):  # The later code can be broken in any way.
@@ -144,7 +144,7 @@ def _get_sources(job: Job) -> dict[str, Source]:
 
 
 @contextmanager
-def _load_stored_job(program: JobProgram) -> Iterator[Job]:
+def load_stored_job(program: JobProgram) -> Iterator[Job]:
     working_directory = program.working_directory if os.path.isdir(program.working_directory) else "."
     with chdir(working_directory), redirect_stdout(sys.stderr), create_import_directory() as directory:
         yield load_job(program, directory)

@@ -25,6 +25,7 @@ COMMAND_MODULES = (
     "explain",
     "history",
     "logs",
+    "state",
     "nodes",
     "teams",
     "token",

@@ -12,6 +12,8 @@ from contextlib import suppress
 
 import msgspec
 
+from streamscale.checkpoint.chain import ChainReader
+from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.output_stream import EncodedPart, OutputStart, OutputStream
 from streamscale.checkpoint.reader import CommitReader, JobDeletedError, OutputGapError
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
@@ -26,9 +28,12 @@ from streamscale.cluster.store_reads import (
     OutputPart,
     OutputRequest,
     ReadTask,
+    StateChunks,
+    StateRequest,
     encode_frame,
 )
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.graph.spec import validate_name
 from streamscale.storage.base import StoreError
 from streamscale.storage.factory import open_store
 
@@ -38,9 +43,30 @@ _NICENESS = 10
 def read_frames(task: ReadTask) -> Iterator[DataFrame]:
     """Raise InvalidInputError for an invalid request, and ClusterUnavailableError if the read cannot continue."""
     try:
-        yield from _read_output(task, task.request)
+        if isinstance(task.request, StateRequest):
+            yield _read_state(task, task.request)
+        else:
+            yield from _read_output(task, task.request)
     except (StoreError, StoredFormatError) as error:
-        raise ClusterUnavailableError(f"the output is incomplete: {error}") from error
+        problem = "the state cannot be read" if isinstance(task.request, StateRequest) else "the output is incomplete"
+        raise ClusterUnavailableError(f"{problem}: {error}") from error
+
+
+def _read_state(task: ReadTask, request: StateRequest) -> StateChunks:
+    from streamscale.engine.operators.inspection import export_key_groups
+
+    validate_name("operator name", request.operator)
+    store = open_store(task.location.store_url)
+    state, damage = ChainReader(ShardObjects(store, task.location.shard)).read_latest_state()
+    if damage:
+        raise damage
+    job, mask = state.get_job(task.job_name), request.build_mask(task.key_group_count)
+    if (job.definition.version if job.definition else 0) != request.version:
+        raise ClusterUnavailableError(
+            f"the latest checkpoint is not of version {request.version} of the job; try again"
+        )
+    segments = state.catalogs[task.job_name].select_segments(request.operator, mask)
+    return StateChunks(job.epoch, export_key_groups(store, request.operator, request.schema, job.epoch, mask, segments))
 
 
 def _read_output(task: ReadTask, request: OutputRequest) -> Iterator[DataFrame]:

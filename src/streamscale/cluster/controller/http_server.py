@@ -12,6 +12,7 @@ from aiohttp import ClientError, ClientSession, ClientTimeout, web
 from aiohttp.typedefs import Handler
 
 from streamscale.cluster import api
+from streamscale.cluster.controller import inspection_endpoints  # noqa: F401 (it registers its endpoints)
 from streamscale.cluster.controller.access import Authenticator, Caller
 from streamscale.cluster.controller.change_tokens import parse_token
 from streamscale.cluster.controller.election import Election, LeadershipLostError
