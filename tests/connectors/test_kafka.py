@@ -132,7 +132,7 @@ def test_slow_reply_with_the_topic_id_does_not_delay_every_poll(broker, monkeypa
     monitor._metadata = monitor._metadata._replace(topic_id="id")
     monkeypatch.setattr(kafka_monitor, "time", clock := mock.Mock(wraps=time))
     monkeypatch.setattr(monitor, "_request_description", request_description := mock.Mock())
-    clock.monotonic.return_value, wait_for_futures = 0.0, kafka_monitor.wait
+    clock.monotonic.return_value, wait_for_futures = time.monotonic() + 1, kafka_monitor.wait
 
     def wait_slowly(futures, timeout_s):
         if futures != [request_description.return_value]:

@@ -75,6 +75,8 @@ class Source(ABC):
     key_selector: object = None
     # True if the input ends once all partitions are read to their end offsets. A job of such sources finishes.
     is_bounded: bool = False
+    # True makes the engine call handle_commit.
+    follows_commits: bool = False
 
     @abstractmethod
     def list_partitions(self) -> Sequence[str]:
@@ -129,6 +131,10 @@ class Source(ABC):
         A proof identifies what was read, so that an offset is never applied to other content.
         """
         return {}
+
+    def handle_commit(self, offsets: Mapping[str, int]) -> None:
+        """The job has committed offsets, of the partitions that this worker owned then. It must not block."""
+        return None
 
     def has_final_end_offsets(self) -> bool:
         """Return whether this worker's latest end offsets and partitions are those at which the input ends."""

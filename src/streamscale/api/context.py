@@ -27,6 +27,7 @@ class JobContext:
     variables: dict[str, str] = field(default_factory=dict)
     dropped_state: tuple[str, ...] = ()  # see JobProgram
     submitted_at_s: float = 0.0  # the Unix time of the job's first submission; 0 if it is unknown
+    job_name: str = ""  # set only in a worker
     store_url: str = ""  # of the checkpoint store; set only in a worker
     attempt: int = 0
     generation: int = 0

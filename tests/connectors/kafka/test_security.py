@@ -57,6 +57,22 @@ def test_source_needs_only_to_read_its_topic(kafka):
     assert wait_for_success(read_records) == [{"index": 0}]
 
 
+def test_job_without_an_acl_for_its_consumer_group_only_logs_a_warning(kafka, caplog):
+    topic = kafka.create_topic()
+    kafka.produce_values(topic, [{"index": 0}])
+    allow_operations(kafka, "topic", topic, "read")
+
+    def read_records():
+        job = SourceJob(lambda: KafkaSource(kafka.secure_servers, topic, config=kafka.secure_config))
+        return wait_until(job.read_records) and job
+
+    job = wait_for_success(read_records)
+    job.readers[0].apply_commit(job.epoch)
+    wait_until(lambda: job.run_epoch() == [] and "GROUP_AUTHORIZATION_FAILED" in caplog.text, 90)
+    kafka.produce_values(topic, [{"index": 1}])
+    assert wait_until(job.read_records) == [{"index": 1}]
+
+
 def test_source_verifies_a_position_without_an_acl_for_its_group(kafka):
     topic = kafka.create_topic()
     kafka.produce_values(topic, [{"index": 0}])

@@ -29,8 +29,8 @@ class Topic:
     def create_source(self, **options):
         return KafkaSource(self.kafka.servers, self.name, config={"log_level": 0}, **options)
 
-    def start_job(self, **options):
-        return SourceJob(lambda: self.create_source(**options))
+    def start_job(self, worker_count=1, **options):
+        return SourceJob(lambda: self.create_source(**options), worker_count=worker_count)
 
 
 def read_indexes(job, record_count):

@@ -101,6 +101,9 @@ class TopicFetcher:
             self._prober.cancel_probe(number)
             del self._buffers[number]
 
+    def get_read_offsets(self) -> dict[int, int]:
+        return {number: buffer.read_offset for number, buffer in self._buffers.items()}
+
     def verify_positions(self, numbers: Iterable[int]) -> None:
         """Make the next fetch of the partitions check that the last message that was read is unchanged."""
         self._set_assigned(dict.fromkeys(self._buffers.keys() & numbers, False))

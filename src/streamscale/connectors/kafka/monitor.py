@@ -20,6 +20,8 @@ _REPLY_TIMEOUT_S = 1.0
 _RETRY_DELAY_S = 0.1
 _MIN_LISTING_WAIT_S = 0.1
 _MAX_TOPIC_ID_WAIT_FRACTION = 0.1  # of the time. The controller replies, and may be slower than every leader
+# A description takes CPU time for each partition of the topic. Creating the topic again would take longer than this.
+_DESCRIPTION_INTERVAL_PER_PARTITION_S = 0.0005
 _MAX_METADATA_LAG_S = 30.0  # for this long, a broker may still report the ID of a deleted topic
 
 
@@ -27,6 +29,7 @@ class TopicMetadata(NamedTuple):
     partition_numbers: list[int]
     topic_id: str  # changes when the topic is deleted and created again; empty if the brokers report none
     leaderless_numbers: set[int]
+    leader_ids: dict[int, int]  # by partition number
 
 
 class TopicMonitor:
@@ -38,28 +41,30 @@ class TopicMonitor:
         self.transactions = defaultdict[int, TransactionTracker](TransactionTracker)
         self._topic = topic
         self._errors = ClientErrors(config)
-        self._client = create_admin_client(self._errors.config)
+        self.client = create_admin_client(self._errors.config)
         self._isolation_level = IsolationLevel[config.get("isolation.level", "read_committed").upper()]
         self._retries: dict[int, Future[Any]] = {}
         self._executor = ThreadPoolExecutor(2, "kafka-metadata")
-        self._refresh: Future[TopicMetadata] | None = None
+        self._refresh: Future[TopicMetadata | None] | None = None
         self._refresh_at_s = time.monotonic() + REFRESH_INTERVAL_S
         self._listing: Future[Any] | None = None  # its result has the attribute partitions
         self._is_listed = False  # the result of finish_listing for the latest answered request
         self._listed_at_s: float | None = None  # monotonic; until the first finish_listing call
         self._high_watermarks_due_s = 0.0
-        self._topic_id_due_s = 0.0
+        self._topic_id_due_s = self._description_due_s = 0.0
+        self._had_unread_input = False  # at the previous poll
         self._replaced_at_s: dict[str, float] = {}  # monotonic times, by former topic ID
+        self._partition_count = 0
         self._metadata = self._query_metadata()
 
     def poll_metadata(self) -> TopicMetadata:
         """Return the latest successful reply."""
-        self._client.poll(0)
+        self.client.poll(0)
         if self._refresh is None and time.monotonic() >= self._refresh_at_s:
-            self._refresh = self._executor.submit(self._query_metadata)
+            self._refresh = self._executor.submit(self._query_changed_metadata)
         if self._refresh is not None and self._refresh.done():
-            if self._refresh.exception() is None:
-                self._adopt_metadata(self._refresh.result())
+            if self._refresh.exception() is None and (metadata := self._refresh.result()):
+                self._adopt_metadata(metadata)
             self._refresh, self._refresh_at_s = None, time.monotonic() + REFRESH_INTERVAL_S
         return self._metadata
 
@@ -71,12 +76,12 @@ class TopicMonitor:
 
     def request_listing(self) -> bool:
         """Return False until finish_listing has seen the previous reply. poll_end_offsets shares the request."""
-        if self._listing:
+        if self._listing or time.monotonic() < self._description_due_s:
             return False
         if self._metadata.topic_id:
             self._listing = self._request_description()
         else:
-            self._listing = self._executor.submit(lambda: query_topic(self._client, self._topic).topics[self._topic])
+            self._listing = self._executor.submit(lambda: query_topic(self.client, self._topic).topics[self._topic])
         self._listed_at_s = time.monotonic()
         return True
 
@@ -99,8 +104,13 @@ class TopicMonitor:
         self._is_listed = partition_count <= len(self._metadata.partition_numbers)
         return self._is_listed
 
-    def poll_end_offsets(self, numbers: Collection[int], max_age_s: float) -> None:
-        """Update end_offsets, unavailable and transactions. A new transaction is noticed within about max_age_s."""
+    def poll_end_offsets(
+        self, numbers: Collection[int], max_age_s: float, read_offsets: Mapping[int, int] = {}
+    ) -> None:
+        """Update end_offsets, unavailable and transactions. A new transaction is noticed within about max_age_s.
+
+        The topic's ID is verified unless the end offsets equal read_offsets, so that nothing will be read.
+        """
         available = [number for number in numbers if number not in self.unavailable]
         sampled, time_s = (
             [number for number in available if self.transactions[number].has_open_transaction],
@@ -110,11 +120,7 @@ class TopicMonitor:
             self._high_watermarks_due_s = time.monotonic() + min(max_age_s, REFRESH_INTERVAL_S)
             sampled = available
         high_watermark_requests = self._request_offsets(sampled, "latest", IsolationLevel.READ_UNCOMMITTED)
-        # A request for offsets has only the topic's name, so a new topic of that name would answer it too.
-        is_id_due = self._metadata.topic_id and time.monotonic() >= self._topic_id_due_s
-        description = None
-        if is_id_due:
-            description = self._listing if self._listed_at_s else self._request_description()
+        description = self._request_topic_id() if self._had_unread_input else None  # It shares the round trip.
         requests = self._request_offsets(available, "latest", self._isolation_level)
         wait([*requests.values(), *high_watermark_requests.values()], _REPLY_TIMEOUT_S)
         for number, request in high_watermark_requests.items():
@@ -122,7 +128,9 @@ class TopicMonitor:
                 self.transactions[number].record_high_watermark(request.result().offset, time_s)
         for number in numbers:
             self._handle_end_offset(number, requests.get(number) or self._retries[number])
-        if description:
+        # A request for offsets has only the topic's name, so a new topic of that name would answer it too.
+        self._had_unread_input = any(self.end_offsets.get(number) != read_offsets.get(number) for number in numbers)
+        if self._had_unread_input and (description := description or self._request_topic_id()):
             self._verify_topic_id(description)
 
     def discard_listing(self) -> None:
@@ -148,16 +156,37 @@ class TopicMonitor:
         offset: int = request.result().offset
         return self.query_offset(number, "latest") if offset < 0 and isinstance(position, int) else offset
 
+    def _request_topic_id(self) -> Future[Any] | None:
+        if not self._metadata.topic_id or time.monotonic() < self._topic_id_due_s:
+            return None
+        if self._listed_at_s:
+            return self._listing
+        return self._request_description() if time.monotonic() >= self._description_due_s else None
+
     def _verify_topic_id(self, description: Future[Any]) -> None:
         start_s = time.monotonic()
         is_done = wait([description], _REPLY_TIMEOUT_S).done
         self._topic_id_due_s = start_s + (time.monotonic() - start_s) / _MAX_TOPIC_ID_WAIT_FRACTION
-        if (
-            is_done
-            and description.exception() is None
-            and _get_topic_id(description) not in ("", self._metadata.topic_id)
-        ):
+        if not is_done or description.exception():
+            return
+        if self._matches_metadata(description):
+            self._refresh_at_s = start_s + REFRESH_INTERVAL_S
+        elif _get_topic_id(description) not in ("", self._metadata.topic_id):
             self.refresh_topic_id()
+
+    def _matches_metadata(self, description: Future[Any]) -> bool:
+        """Return False also while a partition is unavailable, because only a full query renews the client's cache."""
+        leader_ids = {each.id: each.leader and each.leader.id for each in description.result().partitions}
+        is_equal = (_get_topic_id(description), leader_ids) == (self._metadata.topic_id, self._metadata.leader_ids)
+        return is_equal and not (self.unavailable or self._metadata.leaderless_numbers)
+
+    def _query_changed_metadata(self) -> TopicMetadata | None:
+        """Return None if a description, which is one request instead of two, shows no change."""
+        if self._metadata.topic_id and not self.unavailable:
+            description = self._request_description()
+            if wait([description], _REPLY_TIMEOUT_S).done and not description.exception():
+                return None if self._matches_metadata(description) else self._query_metadata()
+        return self._query_metadata()
 
     def _adopt_metadata(self, metadata: TopicMetadata) -> None:
         previous_id, now_s = self._metadata.topic_id, time.monotonic()
@@ -189,7 +218,7 @@ class TopicMonitor:
             return {}
         factory: Any = OffsetSpec
         spec = factory.for_timestamp(position) if isinstance(position, int) else getattr(factory, position)()
-        requests = self._client.list_offsets(
+        requests = self.client.list_offsets(
             {TopicPartition(self._topic, number): spec for number in numbers},
             isolation_level=isolation_level,
             request_timeout=REQUEST_TIMEOUT_S,
@@ -197,18 +226,20 @@ class TopicMonitor:
         return {partition.partition: request for partition, request in requests.items()}
 
     def _query_metadata(self) -> TopicMetadata:
-        with self._errors.explain_failure(self._client, f"read Kafka topic {self._topic!r}"):
-            cluster = query_topic(self._client, self._topic)
+        with self._errors.explain_failure(self.client, f"read Kafka topic {self._topic!r}"):
+            cluster = query_topic(self.client, self._topic)
         topic = cluster.topics[self._topic]
+        self._partition_count = len(topic.partitions)
         leaderless = {number for number, each in topic.partitions.items() if each.leader not in cluster.brokers}
         # librdkafka sends describe_topics only to the controller, so without one the request times out.
-        if cluster.controller_id not in cluster.brokers:
-            return TopicMetadata(sorted(topic.partitions), "", leaderless)
-        return TopicMetadata(sorted(topic.partitions), _get_topic_id(self._request_description()), leaderless)
+        topic_id = _get_topic_id(self._request_description()) if cluster.controller_id in cluster.brokers else ""
+        leader_ids = {number: each.leader for number, each in topic.partitions.items()}
+        return TopicMetadata(sorted(topic.partitions), topic_id, leaderless, leader_ids)
 
     def _request_description(self) -> Future[Any]:
+        self._description_due_s = time.monotonic() + _DESCRIPTION_INTERVAL_PER_PARTITION_S * self._partition_count
         topics = TopicCollection([self._topic])
-        request: Future[Any] = self._client.describe_topics(topics, request_timeout=REQUEST_TIMEOUT_S)[self._topic]
+        request: Future[Any] = self.client.describe_topics(topics, request_timeout=REQUEST_TIMEOUT_S)[self._topic]
         return request
 
 

@@ -9,6 +9,7 @@ from streamscale.api.connectors import OutputPart
 from streamscale.connectors.atomic_sink import AtomicSink
 from streamscale.connectors.extras import require_extra
 from streamscale.connectors.formats.base import MessageFormat
+from streamscale.connectors.kafka.client_names import add_client_id
 from streamscale.connectors.kafka.messages import MessageEncoder, Messages
 from streamscale.connectors.record_parsing import RECORD_ERRORS, FieldSelector
 from streamscale.connectors.rejections import InvalidValuesError, find_rejections
@@ -76,7 +77,9 @@ class KafkaSink(AtomicSink):
         from streamscale.connectors.kafka.session import SinkSession
 
         if (sink_id := SinkId(part.cluster_id, part.job_name, part.sink, self._topic)) not in self._sessions:
-            self._sessions[sink_id] = SinkSession(sink_id, self._cursor_topic, self._config)
+            self._sessions[sink_id] = SinkSession(
+                sink_id, self._cursor_topic, add_client_id(self._config, part.job_name)
+            )
         return self._sessions[sink_id]
 
     def _encode_part(self, part: OutputPart) -> Messages:

@@ -10,9 +10,11 @@ from typing import TYPE_CHECKING, Any, Literal, Unpack
 import msgspec
 
 from streamscale.api.connectors import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
+from streamscale.api.context import get_context
 from streamscale.connectors.extras import require_extra
 from streamscale.connectors.formats.base import MessageFormat
 from streamscale.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
+from streamscale.connectors.kafka.client_names import add_client_id, build_client_name
 from streamscale.connectors.kafka.history import decode_history
 from streamscale.connectors.kafka.message_keys import decode_key
 from streamscale.connectors.kafka.topic_end import TopicEnd, convert_time_ms
@@ -23,6 +25,7 @@ from streamscale.records.batch import Key
 if TYPE_CHECKING:
     from streamscale.connectors.kafka.fetcher import TopicFetcher
     from streamscale.connectors.kafka.monitor import TopicMonitor
+    from streamscale.connectors.kafka.offset_mirror import OffsetMirror
 
 # Each with its required value, and the reason.
 _REQUIRED_CONFIG = {
@@ -41,8 +44,9 @@ class KafkaSource(JsonSource):
 
     start is where a new job begins, and end makes the source bounded. decode turns a message's value into a record,
     instead of JSON. metadata_field names a field to add with the message's key, timestamp and headers.
-    use_message_time makes the timestamp the event time. A partition is named TOPIC-NUMBER@ID, so a stored offset never
-    applies to a new topic of the same name.
+    use_message_time makes the timestamp the event time. consumer_group gets a copy of the committed offsets, unless it
+    is empty; by default it is streamscale-JOB. A partition is named TOPIC-NUMBER@ID, so a stored offset never applies
+    to a new topic of the same name.
     """
 
     def __init__(
@@ -56,6 +60,7 @@ class KafkaSource(JsonSource):
         decode: MessageFormat | Callable[[bytes], Any] | None = None,
         metadata_field: str | None = None,
         use_message_time: bool = False,
+        consumer_group: str | None = None,
         **options: Unpack[JsonOptions],
     ) -> None:
         require_extra("kafka", "confluent_kafka")
@@ -79,6 +84,9 @@ class KafkaSource(JsonSource):
             if str(self._config.get(name, value)).lower() != value:
                 warnings.warn(f"KafkaSource ignores {name}={self._config[name]!r}: {reason}", stacklevel=2)
             self._config[name] = value
+        if not isinstance(consumer_group, str | None):
+            raise InvalidInputError(f"consumer_group is {consumer_group!r}; expected a name, or '' for no group")
+        self._consumer_group, self.follows_commits = consumer_group, consumer_group != ""
         self._topic = topic
         self._topic_id = ""  # as of the last poll
         self._start = start or _START_BY_OFFSET_RESET[offset_reset]
@@ -105,16 +113,24 @@ class KafkaSource(JsonSource):
 
         # An admin client logs a warning for each consumer property.
         config = {name: value for name, value in self._config.items() if name not in _REQUIRED_CONFIG}
-        return TopicMonitor(self._topic, config)
+        return TopicMonitor(self._topic, add_client_id(config, get_context().job_name))
 
     @cached_property
     def _fetcher(self) -> "TopicFetcher":
         from streamscale.connectors.kafka.fetcher import TopicFetcher
 
-        return TopicFetcher(self._topic, self._config, self._monitor, self.skips_deleted_input)
+        config = add_client_id(self._config, get_context().job_name)
+        return TopicFetcher(self._topic, config, self._monitor, self.skips_deleted_input)
+
+    @cached_property
+    def _mirror(self) -> "OffsetMirror":
+        from streamscale.connectors.kafka.offset_mirror import OffsetMirror
+
+        group = self._consumer_group or build_client_name(get_context().job_name)
+        return OffsetMirror(self._monitor.client, group, self._topic)
 
     def list_partitions(self) -> list[str]:
-        numbers, topic_id, _ = self._monitor.poll_metadata()
+        numbers, topic_id, *_ = self._monitor.poll_metadata()
         self._listed_count = len(numbers)
         return [f"{self._topic}-{number}@{topic_id}".removesuffix("@") for number in numbers]
 
@@ -175,6 +191,7 @@ class KafkaSource(JsonSource):
         if numbers := [number for number, partition in self._owned.items() if partition in partitions]:
             self._fetcher.release_partitions(numbers)
             self._monitor.release_partitions(numbers)
+            self._mirror.release_partitions(numbers)
             self._owned = {number: name for number, name in self._owned.items() if number not in numbers}
 
     def describe_omitted_input(self, earlier_time_s: float) -> str:
@@ -202,7 +219,9 @@ class KafkaSource(JsonSource):
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
         polled_at_ms = self._clock.get_time_ms()
         if numbers := self._select_current_partitions(partitions):
-            self._monitor.poll_end_offsets(numbers.values(), self.idle_timeout_s / 2)
+            self._mirror.send_offsets()
+            read_offsets = self._fetcher.get_read_offsets()
+            self._monitor.poll_end_offsets(numbers.values(), self.idle_timeout_s / 2, read_offsets)
             numbers = self._select_current_partitions(partitions)  # The poll can find a new topic ID.
         for name in self._deferred_starts.keys() & numbers:
             if numbers[name] not in self._monitor.unavailable:
@@ -255,6 +274,12 @@ class KafkaSource(JsonSource):
             stored = self._start_times_ms.get(name, proof or None)
             proofs[name] = b"" if stored is None else msgspec.msgpack.encode(stored)
         return self._end.wrap_proofs(proofs)
+
+    def handle_commit(self, offsets: Mapping[str, int]) -> None:
+        names = offsets.keys() - self._deferred_starts.keys()
+        if committed := {number: offsets[name] for number, name in self._owned.items() if name in names}:
+            self._mirror.update_offsets(committed)
+            self._mirror.send_offsets(self.is_bounded and self._end.get_final_offsets().items() <= offsets.items())
 
     def _limit_end_offsets(self, offsets: dict[str, int], polled_at_ms: int) -> None:
         for number, name in self._owned.items():

@@ -51,13 +51,15 @@ class EventTimeTracker:
     def has_first_backlog(self) -> bool:
         return any(each.activity.is_in_first_backlog for each in self.series_times.values())
 
-    def start_epoch(self, epoch: int, idle_rule: IdleRule) -> None:
-        """Call it before the epoch's first poll."""
+    def start_epoch(self, epoch: int, idle_rule: IdleRule, early_watermark_ms: int | None = None) -> None:
+        """Call it before the epoch's first poll, or pass the append watermark that preceded that poll."""
         if epoch != self._epoch + 1:
             self._merged_until_ms = idle_rule.merged_until_ms
         self._epoch, self._idle_rule = epoch, idle_rule
         self._source.set_min_time_ms(idle_rule.min_time_ms)
-        self._append_watermark_ms = self._source.get_append_watermark_ms()
+        self._append_watermark_ms = (
+            self._source.get_append_watermark_ms() if early_watermark_ms is None else early_watermark_ms
+        )
         self._active_tombstones = [each for each in self._active_tombstones if not self._is_idle(each)]
 
     def record_poll(self, partition: Partition, is_blocked: bool) -> None:

@@ -22,6 +22,7 @@ from streamscale.engine.event_time.in_band import ReaderSteps
 from streamscale.engine.event_time.source_jumps import JumpWait
 from streamscale.engine.event_time.source_steps import compute_lowest_times_ms, find_crossing_time_ms
 from streamscale.engine.event_time.source_times import EventTimeTracker
+from streamscale.engine.sources.commits import CommitNotifier
 from streamscale.engine.sources.cut import (
     START_POSITION,
     CeilingCrossings,
@@ -53,6 +54,7 @@ _MAX_DISCOVERY_CPU_FRACTION = 0.02  # for the discoveries that a change causes b
 BLOCKED_WARNING_DELAY_S = 10.0
 # A new owner may see an older end offset than the previous one did. For this long that is not a truncation.
 _HANDOVER_LAG_S = 2.0
+_MAX_EARLY_POLL_AGE_S = 0.05
 _RECORD_SIZE_DECAY = 0.9  # per read
 
 
@@ -70,6 +72,14 @@ class _Discovery(NamedTuple):
     latest: MergePosition = START_POSITION
     watermark_ms: int | None = None  # the lowest ReadAhead.watermark_ms of the source's readers
     reported_ms: int | None = None  # this reader's SourceTime.active_ms
+
+
+class _EarlyPoll(NamedTuple):
+    """A poll for the metrics that followed the command to start an epoch, so the epoch need not repeat it."""
+
+    partition_names: list[str]
+    append_watermark_ms: int | None
+    finished_at_s: float
 
 
 class SourceReader:
@@ -121,6 +131,9 @@ class SourceReader:
         # Decaying sums, whose ratio converts between offsets and records.
         self._recent_offsets = self._recent_records = 1e-3
         self._sampled_record_sizes: dict[str, tuple[OffsetRange, float]] = {}  # by partition
+        self._commits = CommitNotifier(source)
+        self._expects_epoch = False
+        self._early_poll: _EarlyPoll | None = None
         source.release_partitions(names)
         source.start_attempt()
         restored = self._register_partitions(names, owned, first_epoch=0)
@@ -129,6 +142,8 @@ class SourceReader:
             if state := states.get(partition.index):
                 partition.restore_state(state)
         self._acquire_partitions(restored)
+        self._commits.record_epoch(0, self.partitions)
+        self._commits.apply_commit(0)
         self._jump_wait = JumpWait(is_first_backlog=not offsets or self._times.has_first_backlog)
 
     def get_partition_fraction(self) -> float:
@@ -200,14 +215,22 @@ class SourceReader:
     def set_coordinator_time_ms(self, time_ms: int) -> None:
         self._source.set_coordinator_time_ms(time_ms)
 
+    def expect_epoch(self) -> None:
+        """Call it when the command to start an epoch arrives."""
+        self._expects_epoch, self._early_poll = True, None
+
+    def apply_commit(self, epoch: int) -> None:
+        self._commits.apply_commit(epoch)
+
     def start_epoch(self, epoch: int, record_limit: int, idle_rule: IdleRule) -> None:
         """Poll the partitions. The epoch will have about record_limit records at most."""
         self._epoch, self._record_limit, self._offsets = epoch, record_limit, {}
         self._admitted = {name: entry for name, entry in self._admitted.items() if entry[0] > epoch}
-        self._times.start_epoch(epoch, idle_rule)
+        early_poll = self._take_early_poll()
+        self._times.start_epoch(epoch, idle_rule, early_poll.append_watermark_ms if early_poll else None)
         if self._source.merges_by_event_time and self.partitions and self._source.request_listing():
             self._listing = epoch, self._build_discovery()
-        self._refresh_partitions()
+        self._refresh_partitions(is_polled=early_poll is not None)
 
     def propose_cut(self, has_in_band_watermarks: bool = False) -> CutProposal:
         """Read ahead. No record overtakes those of a partition that has no index yet."""
@@ -276,6 +299,7 @@ class SourceReader:
             records = self._times.order_records(partitions, result)
             dead_letters = list(result.dead_letters)
         self._update_proofs(advanced)
+        self._commits.record_epoch(self._epoch, self.partitions)
         unread = [partition for partition in self._unread if partition.get_unread_offsets() > 0]
         self._times.finish_epoch(self.partitions, unread)
         self._changed |= self._times.take_unsaved_partitions()
@@ -336,7 +360,11 @@ class SourceReader:
         return self._source.describe_partition(name)
 
     def poll_end_offsets(self) -> None:
+        watermark_ms = self._source.get_append_watermark_ms() if self._expects_epoch else None
         self._poll_partitions(self.partitions)
+        if self._expects_epoch:
+            names = [each.name for each in self.partitions if each.offset is not None]
+            self._early_poll = _EarlyPoll(names, watermark_ms, time.monotonic())
 
     def needs_epoch(self) -> bool:
         return self._source.needs_epoch()
@@ -439,12 +467,19 @@ class SourceReader:
                     end_offset, self._source.get_stable_time_s(name) if name in self._blocked else time_s
                 )
 
-    def _refresh_partitions(self) -> None:
+    def _take_early_poll(self) -> _EarlyPoll | None:
+        poll, self._early_poll, self._expects_epoch = self._early_poll, None, False
+        if poll is None or time.monotonic() > poll.finished_at_s + _MAX_EARLY_POLL_AGE_S:
+            return None
+        return poll if poll.partition_names == [each.name for each in self.partitions] else None
+
+    def _refresh_partitions(self, is_polled: bool = False) -> None:
         """Find the offsets of the partitions that are new, deleted or re-created, and those with unread input."""
         started = [each for each in self.partitions if each.offset is None and each.first_epoch <= self._epoch]
         for partition in started:
             partition.offset = self._offsets[partition.index] = self._source.get_start_offset(partition.name)
-        self.poll_end_offsets()
+        if not is_polled:
+            self._poll_partitions(self.partitions)
         for partition in started:
             if partition.first_epoch > self._first_addition_epoch:  # A new file can be complete at its first poll.
                 partition.arrived_offsets = max(0, partition.get_unread_offsets())

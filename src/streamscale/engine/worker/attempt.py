@@ -85,6 +85,7 @@ class Attempt:
         environment.open_links(self.plan.get_peer_addresses(), 0.0)
         environment.setups.start_setups(self.plan.operators)
 
+        get_context().job_name = environment.job.name
         self.readers: dict[int, SourceReader] = {}
         sources, sinks = {}, {}
         for index, vertex in enumerate(job.vertices):
@@ -145,6 +146,7 @@ class Attempt:
     def start_epoch(self, command: StartEpoch) -> None:
         old_plan, handovers = self._shifted_plan, {}
         for index, reader in self.readers.items():
+            reader.expect_epoch()
             source = self._environment.graph.operators[index].name
             if (names := command.new_partitions.get(source)) and names != self._partitions[source][-len(names) :]:
                 reader.add_partitions(names, old_plan.get_owned_key_groups(index), command.epoch)
@@ -208,6 +210,8 @@ class Attempt:
     def apply_commit(self, command: Commit) -> None:
         self.committed_epoch = command.epoch
         self._publisher.apply_commit(command)
+        for reader in self.readers.values():
+            reader.apply_commit(command.epoch)
         for store in self._environment.stores.values():
             store.commit(command.epoch)
         if command.generation != self._committed_generation:
