@@ -1,0 +1,3 @@
+from benchmarks.busy_rescale.links import install_hooks
+
+install_hooks()
