@@ -1,7 +1,7 @@
 """Hooks that give the processes of a local cluster the limited links of store hosts and nodes.
 
-A link serves bytes in the order of their arrival, and a connection has at most WINDOW_BYTES in its queue. A bundle is on
-the host that its path hashes to. Only the receiving direction of a node is limited.
+A link serves bytes in the order of their arrival, and a connection has at most WINDOW_BYTES in its queue. A bundle is
+on the host that its path hashes to. Only the receiving direction of a node is limited.
 """
 
 import asyncio

@@ -58,7 +58,7 @@ def test_every_field_is_merged():
     expected, empty = build_report(2, 3), EpochDone(0, 0)
     assert ReportMerger().merge_reports({0: build_report(2), 1: EpochDone(1, 1), 2: build_report(3)}) == expected
     unset_fields = [name for name in EpochDone.__struct_fields__ if getattr(expected, name) == getattr(empty, name)]
-    assert unset_fields == ["pending_segments", "pending_outputs", "work_samples"]
+    assert unset_fields == ["pending_segments", "pending_outputs", "upload_s", "work_samples"]
 
 
 def test_work_is_that_of_the_worker_with_the_most_sustained_work():

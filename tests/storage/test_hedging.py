@@ -3,6 +3,7 @@ import threading
 
 import pytest
 
+from streamscale.storage import hedging
 from streamscale.storage.hedging import RequestHedger
 
 
@@ -82,3 +83,18 @@ def test_repeats_that_queue_behind_their_requests_earn_nothing():
     assert hedger.run_request(send_request, 0)
     released.set()
     assert hedger._hedge_budget < 2
+
+
+@pytest.mark.parametrize(("hang_timeout_s", "expected_index"), [(3600, 0), (0, 1)])
+def test_request_without_hedging_is_repeated_only_if_it_hangs(monkeypatch, hang_timeout_s, expected_index):
+    monkeypatch.setattr(hedging, "HANG_TIMEOUT_S", hang_timeout_s)
+    released, request_indexes = threading.Event(), itertools.count()
+
+    def send_request():
+        if (index := next(request_indexes)) == 0:
+            released.wait(60 if expected_index else 1)
+        return index
+
+    with hedging.allow_hedging(False):
+        assert RequestHedger().run_request(send_request, 0) == expected_index
+    released.set()

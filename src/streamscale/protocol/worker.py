@@ -13,6 +13,7 @@ from streamscale.graph.assignment_change import AssignmentChange
 from streamscale.graph.shifts import Shift
 from streamscale.graph.watermark import NO_WATERMARK_MS as NO_WATERMARK_MS
 from streamscale.graph.watermark import Watermark
+from streamscale.protocol.download_limit import DownloadLimit
 
 # Workers report the timers that are due up to this long after EpochWatermark.input_ms, or up to its lookahead_ms.
 TIMER_LOOKAHEAD_MS = 10_000
@@ -83,6 +84,7 @@ class Deploy(Message):
     shares_reads: bool = False  # see exchange/shared_reads.py
     submitted_at_s: float = 0.0  # see JobContext
     submitted_files: SubmittedFiles = {}
+    download_limit: DownloadLimit = DownloadLimit()
 
 
 class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):
@@ -125,6 +127,7 @@ class StartEpoch(Message):
     # False while a rescale is in flight: new owners would have to load a rewritten key group again.
     # Only a small, fragmented store then writes bases.
     allow_new_bases: bool = True
+    defers_compaction: bool = False  # while the checkpoint store delays uploads
     # At the switch: the smallest Prefetched.epoch. Old owners hand over the changes after it.
     handover_since_epoch: int = 0
     # Loads are comparable only if all workers count the same epochs (journal/wide-rescale.md).
@@ -183,9 +186,15 @@ class Prefetch(Message):
     change: AssignmentChange | None = None
     addresses: list[tuple[Slot, str]] = []
     segments: list[SegmentRef] = []  # for the added key groups, oldest first, without those sent before
-    # A worker may run estimate_read_cost(segments) / cost_per_concurrent_read reads of the store at once.
-    cost_per_concurrent_read: float = 1.0
+    download_limit: DownloadLimit = DownloadLimit()
+    mean_read_cost: float = 1.0  # of estimate_read_cost(segments), to which download_limit refers
     peer_copy: PeerCopy | None = None  # only in the last rounds, which then go to every old and new worker
+
+
+class LimitDownloads(Message):
+    """Replaces the download_limit of the latest Deploy or Prefetch."""
+
+    limit: DownloadLimit
 
 
 class CancelPrefetch(Message):
@@ -210,7 +219,16 @@ class FlushSinks(Message):
 
 
 WorkerCommand = (
-    Deploy | StartEpoch | PollSources | Commit | FlushSinks | Prefetch | CancelPrefetch | Preload | SetVariables
+    Deploy
+    | StartEpoch
+    | PollSources
+    | Commit
+    | FlushSinks
+    | Prefetch
+    | LimitDownloads
+    | CancelPrefetch
+    | Preload
+    | SetVariables
 )
 
 
@@ -293,6 +311,8 @@ class EpochDone(Message):
     # Small writes. The agent stores them in the node's bundles and moves them to segments and outputs.
     pending_segments: list[tuple[SegmentInfo, bytes]] = []
     pending_outputs: list[tuple[OutputInfo, bytes]] = []
+    # The duration of the slowest upload. From an agent: of any epoch, since its previous report.
+    upload_s: float = 0.0
     # At the switch: the bytes handed over to this worker, and how long its input waited for them.
     handover_bytes: int = 0
     handover_wait_s: float = 0.0

@@ -4,13 +4,16 @@ import statistics
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
+from contextlib import contextmanager
+from contextvars import ContextVar
 from typing import TypeVar
 
 Result = TypeVar("Result")
 
 MIN_HEDGE_DELAY_S = 0.1
+HANG_TIMEOUT_S = 15.0
 _INITIAL_UNIT_LATENCY_S = 0.07
 # The second applies while repeats keep overtaking their requests, as during a brownout of the store.
 _MEDIAN_MULTIPLE, _WINNING_MEDIAN_MULTIPLE = 3.5, 2.0
@@ -25,6 +28,18 @@ _INITIAL_HEDGE_BUDGET, _MAX_HEDGE_BUDGET = 2.5, 16.0
 _BACKOFF_MULTIPLE = 8
 # A request is modelled as one latency unit, and one more for each _UNIT_BYTES.
 _UNIT_BYTES = 2 << 20
+
+_is_hedging_allowed = ContextVar("is_hedging_allowed", default=True)
+
+
+@contextmanager
+def allow_hedging(is_allowed: bool) -> Iterator[None]:
+    """Unless is_allowed, a request of this thread is repeated only after HANG_TIMEOUT_S."""
+    token = _is_hedging_allowed.set(is_allowed)
+    try:
+        yield
+    finally:
+        _is_hedging_allowed.reset(token)
 
 
 class RequestHedger:
@@ -45,6 +60,7 @@ class RequestHedger:
             completed, running = wait(running, MIN_HEDGE_DELAY_S / 2, FIRST_COMPLETED)
             successes = [index for index, each in enumerate(requests) if each in completed and not each.exception()]
             may_repeat = running and not successes and len(requests) < _MAX_COPY_COUNT
+            may_repeat = may_repeat and (_is_hedging_allowed.get() or time.monotonic() > sent_at_s + HANG_TIMEOUT_S)
             if may_repeat and self._acquire_hedge(time.monotonic() - sent_at_s, unit_count, len(requests) > 1):
                 requests.append(self._executor.submit(request))
                 running.add(requests[-1])

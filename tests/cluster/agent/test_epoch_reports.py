@@ -29,3 +29,13 @@ def test_backlog_of_a_worker_ends_when_it_leaves_the_job():
     collector.add_report(0, EpochDone(1, 1, total_records_read=1, unread_count=30))
     start_epoch(collector, 2, [1, 2])
     assert collector.add_report(1, EpochDone(1, 1)) == [(SourceBacklog(1), True)]
+
+
+def test_slowest_upload_is_reported_once_with_the_next_complete_epoch():
+    collector = EpochReportCollector()
+    for epoch in 1, 2:
+        start_epoch(collector, epoch, [0, 1])
+    collector.add_report(0, EpochDone(1, 1, upload_s=0.1))
+    collector.add_report(0, EpochDone(1, 2, upload_s=0.7))
+    events = collector.add_report(1, EpochDone(1, 1)) + collector.add_report(1, EpochDone(1, 2))
+    assert [event.upload_s for event, _ in events] == [0.7, 0.0]

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from streamscale.checkpoint.references import estimate_read_cost
 from streamscale.cluster.coordinator.core import INTERNAL_ERROR
 from streamscale.cluster.coordinator.rescaling import planning
-from streamscale.cluster.coordinator.rescaling.prefetch import MIN_CONCURRENT_READ_COUNT
+from streamscale.cluster.coordinator.rescaling.download_pacing import INITIAL_PREFETCH_READ_COUNT
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.records import ProgramRef, apply_bounds, get_bounds
 from streamscale.graph.assignment import Slot, get_node_ids
@@ -104,7 +104,8 @@ def test_size_of_the_remainder_decides_where_it_is_prefetched_from(cluster, monk
     assert origins | {"peers" for command, _ in rounds if command.peer_copy} == expected_origins
     for command, segments in rounds:
         if total_cost := sum(map(estimate_read_cost, segments.values())):
-            assert total_cost / command.cost_per_concurrent_read == MIN_CONCURRENT_READ_COUNT
+            read_count = total_cost / command.mean_read_cost * command.download_limit.concurrency
+            assert read_count == pytest.approx(INITIAL_PREFETCH_READ_COUNT)
 
 
 def test_restart_rescale_replaces_every_worker(cluster):

@@ -125,6 +125,7 @@ class Bundler:
         inlines_output = sum(len(part.data) for part in outputs) <= MAX_INLINE_OUTPUT_BYTES
         # State never shares a bundle with output, so that the loss of an output bundle cannot stop a job.
         bundles: dict[BundleKind, list[BundlePart]] = {"state": states, "output": [] if inlines_output else outputs}
+        start_s = self._loop.time()
         results = await asyncio.gather(*(self._write_with_retries(*bundle, uploads) for bundle in bundles.items()))
         if None in results:
             return
@@ -135,6 +136,7 @@ class Bundler:
             for info, data in event.pending_outputs:
                 event.outputs.append(OutputRef(info, data if inlines_output else next(locations)))
             event.pending_segments, event.pending_outputs = [], []
+            event.upload_s = max(event.upload_s, self._loop.time() - start_s)
             self._send_event(RelayedEvent(job, slot_index, event))
 
     async def _write_with_retries(

@@ -27,6 +27,7 @@ class EpochReportCollector:
         self._unread_counts: dict[int, int] = {}  # by slot index, for the workers that SourceBacklog counts
         self._sent_backlog = (0, 0)
         self._work_samples = b""  # They go with the next report, which may be of a much earlier epoch.
+        self._upload_s = 0.0  # likewise
 
     def expect_reports(self, command: StartEpoch, slot_indexes: list[int]) -> None:
         """slot_indexes must include workers that have exited: the epoch is incomplete without their reports."""
@@ -45,11 +46,13 @@ class EpochReportCollector:
         epoch.unreported_slot_indexes.remove(slot_index)
         epoch.reports[slot_index] = report
         self._work_samples += report.work_samples
+        self._upload_s = max(self._upload_s, report.upload_s)
         events = self._update_backlog(slot_index, report)
         if not epoch.unreported_slot_indexes:
             del self._open[report.attempt, report.epoch]
             merged = epoch.merger.merge_reports(epoch.reports)
             merged.work_samples, self._work_samples = self._work_samples, b""
+            merged.upload_s, self._upload_s = self._upload_s, 0.0
             events.append(OutgoingEvent(merged, is_urgent=True))
         return events
 

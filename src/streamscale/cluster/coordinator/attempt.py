@@ -139,6 +139,7 @@ class Attempt:
     def cancel_rescale(self) -> None:
         """Undo prepare_rescale."""
         self._context.workers.broadcast_command(self._recipients, CancelPrefetch(self._context.attempt))
+        self._context.download_pacer.finish_prefetch()
         self.phase = phases.Steady()
         self._stall_reasons = {slot: reason for slot, reason in self._stall_reasons.items() if slot in self.slots}
 
@@ -155,6 +156,7 @@ class Attempt:
     def start_epochs(self, now_s: float) -> float:
         """Start the epochs that are due. Return when the next is due, or infinity if that depends on an event."""
         context, schedule = self._context, self.long_epochs
+        context.download_pacer.announce_limit(context.attempt)
         is_steady = len(self.slots) == 1 and self.is_ready_for_rescale() and not self._is_urgent()
         is_steady = is_steady and not (self._stall_reasons or context.pacer.is_backlogged)
         is_steady = is_steady and not self.epochs.watermarks.is_flushing
@@ -184,6 +186,8 @@ class Attempt:
             self._update_backlog()
 
     def handle_epoch_done(self, node_id: str, report: EpochDone, now_s: float) -> None:
+        if report.upload_s:
+            self._context.download_pacer.record_upload(report.upload_s, now_s)
         if report.work_samples:
             self.shifts.add_samples(report.work_samples)
         context, epoch = self._context, self.epochs.add_report(node_id, report, now_s)
@@ -368,6 +372,7 @@ class Attempt:
             record_limits=record_limits,
             new_partitions=self.epochs.admit_partitions() if self._allows_partitions() else {},
             allow_new_bases=self.phase.allows_bases,
+            defers_compaction=context.download_pacer.is_congested,
             handover_since_epoch=handover_since_epoch,
             reports_loads=now_s >= self._loads_due_s,
             max_unread_count=context.pacer.max_unread_count,
@@ -405,6 +410,7 @@ class Attempt:
 
     def _submit_checkpoints(self, now_s: float) -> None:
         while not isinstance(self.phase, phases.SwitchComplete) and (draft := self.epochs.take_checkpoint()):
+            self._context.download_pacer.record_checkpoint(now_s)
             if isinstance(self.phase, phases.Switched) and draft.generation == self.assignment.generation:
                 self.phase = phases.SwitchComplete(draft)
             else:

@@ -12,6 +12,7 @@ from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
 from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.measurements import JobMeasurements
 from streamscale.cluster.coordinator.nodes import NodeTable
+from streamscale.cluster.coordinator.rescaling.download_pacing import DownloadPacer
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.recent_events import RecentEvents
 from streamscale.cluster.records import JobEvent, JobRecord, RescaleRequest, get_bounds
@@ -50,6 +51,7 @@ class JobContext:
         self.unlogged_receipts: dict[str, SinkReceipt] = {}  # by sink; the next commit includes them
         self.workers = WorkerSet(record.name, nodes, instructions)
         self.pacer = EpochPacer()
+        self.download_pacer = DownloadPacer(self.workers)
         self.measurements = JobMeasurements({}, self.committed.checkpoint_time_s)
         self._restore_state_bytes()
         self._restore_freshness(now_s)

@@ -289,8 +289,10 @@ class JobMachine:
                 attempt.buffering_slots.discard(slot)
             case protocol.DeployRequest(), WithAttempt(attempt=attempt):
                 attempt.handle_deploy_request(slot)
-            case protocol.RestoreProgress() as progress, WithAttempt() if self._trace:
-                self._trace.record_progress(slot, progress, now_s)
+            case protocol.RestoreProgress() as progress, WithAttempt():
+                self.context.download_pacer.record_restore_progress(slot, progress.is_complete)
+                if self._trace:
+                    self._trace.record_progress(slot, progress, now_s)
             case protocol.PartPublished() as published, WithAttempt(attempt=attempt):
                 attempt.handle_part_published(published)
             case protocol.OutputLost(covered_until_s=covered_until_s), WithAttempt(attempt=attempt):

@@ -6,7 +6,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, ObjectRange
@@ -14,6 +14,7 @@ from streamscale.engine.state.arrays import count_read_blocks
 from streamscale.engine.state.core_pacer import CorePacer, idle_signal
 from streamscale.engine.state.read_limiter import ReadLimiter
 from streamscale.engine.state.sources import MAX_GAP_BYTES
+from streamscale.protocol.download_limit import MAX_CONCURRENCY, DownloadLimit
 from streamscale.storage.base import RangeReader, StoreUnavailableError
 
 Result = TypeVar("Result")
@@ -22,7 +23,7 @@ RETRY_TIMEOUT_S = 20.0
 _RETRY_INTERVAL_S = 0.2
 _READ_THREAD_COUNT = 64
 _PEER_THREAD_COUNT = 8
-_MIN_DOWNLOAD_THREAD_COUNT, _MAX_DOWNLOAD_THREAD_COUNT = 4, 16
+_MIN_DOWNLOAD_THREAD_COUNT = 4
 SYNC_INTERVAL_BYTES = 8 << 20
 # Copies sleep for this multiple of their disk time, times the fraction of its time that the compute thread waits
 # for the disk. Cached state is copied at full speed; uncached state yields the disk.
@@ -49,9 +50,10 @@ class BackgroundIo:
         # A store that needs no threads to hide its latency is a local directory.
         self.request_cost_bytes = REQUEST_COST_BYTES if object_store.read_thread_count > 1 else MAX_GAP_BYTES
         self.fetch_cost_bytes = 0  # of the latest restore's reads of single values
+        self.download_limit = DownloadLimit()
+        self.read_limiter = ReadLimiter(1.0, lambda: None)
         self._object_store = object_store
         self._wake = wake
-        self._limiter: ReadLimiter | None = None
         self._disk_wait_fraction = 0.0
         self._disk_wait_time_s = self._disk_read_time_s = -math.inf
         self._compute_thread_id = threading.get_ident()
@@ -62,7 +64,7 @@ class BackgroundIo:
         self._completed = threading.Event()
         self._closed = threading.Event()
         self._read_executor = ThreadPoolExecutor(min(_READ_THREAD_COUNT, object_store.read_thread_count), "state-read")
-        thread_count = min(_MAX_DOWNLOAD_THREAD_COUNT, max(_MIN_DOWNLOAD_THREAD_COUNT, object_store.read_thread_count))
+        thread_count = min(MAX_CONCURRENCY, max(_MIN_DOWNLOAD_THREAD_COUNT, object_store.read_thread_count))
         self._download_executor = ThreadPoolExecutor(thread_count, "state-download")
         self._peer_executor = ThreadPoolExecutor(_PEER_THREAD_COUNT, "state-peer")
         # Only one local copy runs at a time, so that reads of records find a short disk queue.
@@ -94,15 +96,14 @@ class BackgroundIo:
         """Empty the list on another thread. Closing a large deleted file frees its pages and blocks, which is slow."""
         self._close_executor.submit(files.clear)
 
-    def create_read_limiter(self, concurrency: float) -> ReadLimiter:
-        """The result stops pausing once it is replaced or cancelled, so that obsolete reads free their threads."""
-        self._limiter = limiter = ReadLimiter(
-            min(concurrency, _MAX_DOWNLOAD_THREAD_COUNT), lambda: self.is_throttled and self._limiter is limiter
-        )
-        return limiter
+    def replace_read_limiter(self, weight: float = 1.0) -> None:
+        """The previous one stops pausing, so that obsolete reads free their threads."""
 
-    def cancel_read_limiter(self) -> None:
-        self._limiter = None
+        def get_limit() -> DownloadLimit | None:
+            is_enabled = self.is_throttled and self.read_limiter is limiter and not self._closed.is_set()
+            return self.download_limit if is_enabled else None
+
+        self.read_limiter = limiter = ReadLimiter(weight, get_limit)
 
     def start_restore(self, remote_bytes: int) -> None:
         """The download adds no lag, since the outage has left a backlog."""
@@ -156,17 +157,14 @@ class BackgroundIo:
             if download_cpu_s is not None and not (self._closed.is_set() or self._is_download_urgent()):
                 idle_signal.wait_until_idle(self._core_pacer.compute_timeout_s(size_bytes, download_cpu_s))
 
-    def read_ranges(
-        self, location: ObjectRange, limiter: ReadLimiter | None, ranges: Sequence[tuple[int, int]]
-    ) -> list[bytes]:
+    def read_ranges(self, location: ObjectRange, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
         """Read each (offset, length) within location, retrying for RETRY_TIMEOUT_S. Any thread may call it."""
         absolute_ranges = [(location.offset + offset, length) for offset, length in ranges]
         deadline_s = time.monotonic() + RETRY_TIMEOUT_S
         try:
             while True:
                 try:
-                    with limiter.acquire_permit() if limiter else nullcontext():
-                        return self._object_store.get_ranges(location.path, absolute_ranges)
+                    return self._object_store.get_ranges(location.path, absolute_ranges)
                 except StoreUnavailableError as error:
                     self.stall_reason = f"cannot download state: {error}"
                     if time.monotonic() >= deadline_s or self._closed.wait(_RETRY_INTERVAL_S):
@@ -176,7 +174,6 @@ class BackgroundIo:
 
     def close(self) -> None:
         self._closed.set()
-        self.cancel_read_limiter()
         # An upload may be retrying. It holds its own references to the files that it reads.
         self._upload_executor.shutdown(wait=False, cancel_futures=True)
         self._peer_executor.shutdown(wait=False, cancel_futures=True)

@@ -55,12 +55,13 @@ class CheckpointWriter:
         allow_new_bases: bool,
         upload: Upload,
         min_since_epochs: Epochs,
+        may_compact: bool,
     ) -> Iterator[WrittenSegment]:
         """Yield the segments of the checkpoint at epoch. min_since_epochs limits the compaction of each key group."""
         delta_key_groups = np.ones_like(owned)
         if self._compaction is not None:
             yield from self._finish_compaction(self._compaction, epoch)
-        may_compact = self._compaction is None and len(changes.rows) > 0
+        may_compact = may_compact and self._compaction is None and len(changes.rows) > 0
         unrestricted = owned & (min_since_epochs == 0)
         if may_compact and (
             compaction := self.planner.plan_compaction(unrestricted, len(changes.rows), allow_new_bases)

@@ -47,12 +47,15 @@ class ValueCopy:
 
     def run_paced_copy(self, background: BackgroundIo) -> None:
         start_s, start_cpu_s = time.monotonic(), time.thread_time()
-        if not self.run_copy():
-            return
         if self.source.is_local:
-            background.pace_copies(self.target.descriptor, self.size_bytes, time.monotonic() - start_s, None)
-        else:
-            background.pace_copies(self.target.descriptor, self.size_bytes, 0.0, time.thread_time() - start_cpu_s)
+            if self.run_copy():
+                background.pace_copies(self.target.descriptor, self.size_bytes, time.monotonic() - start_s, None)
+        elif not self.has_started:
+            # The permit precedes the claim, so that a record which needs the block never waits for the limiter.
+            with background.read_limiter.acquire_permit(self.size_bytes):
+                is_copied = self.run_copy()
+            if is_copied:
+                background.pace_copies(self.target.descriptor, self.size_bytes, 0.0, time.thread_time() - start_cpu_s)
 
     def cancel_copy(self) -> None:
         """End the copy unless it has started. Its source's object may be deleted once no row refers to it."""

@@ -11,7 +11,6 @@ from streamscale.checkpoint.references import REQUEST_COST_BYTES, SegmentRef
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.index import NO_ROW
 from streamscale.engine.state.layout import OFFSET_MASK, Records, view_opaque
-from streamscale.engine.state.read_limiter import ReadLimiter
 from streamscale.engine.state.segments import INCLUDED, UNCHANGED, SegmentRows, is_cheaper_read_whole, read_rows
 from streamscale.engine.state.sources import ByteSource, create_memory_source
 from streamscale.engine.state.table import RowTable
@@ -44,14 +43,13 @@ class SegmentLoader:
                 yield True
                 self._table.free_rows(rows[start : start + STEP_ROW_COUNT])
 
-    def load_segments(
-        self, segments: Sequence[tuple[SegmentRef, KeyGroupMask]], limiter: ReadLimiter | None
-    ) -> LoadTask:
+    def load_segments(self, segments: Sequence[tuple[SegmentRef, KeyGroupMask]], is_limited: bool) -> LoadTask:
         """Apply the rows of each segment's key groups, oldest first, and return their bytes. Values stay remote."""
         row_bytes = whole_read_bytes = 0
         layout = self._table.layout
         # Limited reads must not occupy the threads for which records may wait.
-        submit = self._background.submit_download if limiter else self._background.submit_read
+        submit = self._background.submit_download if is_limited else self._background.submit_read
+        read_segment = self._read_limited_segment if is_limited else self._read_segment
         bases = [(segment, key_groups) for segment, key_groups in segments if segment.info.since_epoch == 0]
         self._table.reserve_rows(int(sum(_estimate_row_count(*base) for base in bases)))
         unread = deque(segments)
@@ -63,7 +61,7 @@ class SegmentLoader:
                 is_whole = segment.location.length <= min(REQUEST_COST_BYTES, MAX_WHOLE_READ_BYTES - whole_read_bytes)
                 is_whole = is_whole and is_cheaper_read_whole(segment.info, key_groups, segment.location.length)
                 whole_read_bytes += is_whole * segment.location.length
-                future = submit(partial(self._read_segment, segment, key_groups, is_whole, limiter))
+                future = submit(partial(read_segment, segment, key_groups, is_whole))
                 size_bytes = _estimate_row_count(segment, key_groups) * layout.dtype.itemsize
                 reads.append((future, size_bytes))
                 buffered_bytes += size_bytes
@@ -97,13 +95,17 @@ class SegmentLoader:
             while value_log.count_remote_bytes():
                 yield value_log.run_step()
 
-    def _read_segment(
-        self, segment: SegmentRef, key_groups: KeyGroupMask, is_whole: bool, limiter: ReadLimiter | None
-    ) -> SegmentRows:
+    def _read_limited_segment(self, segment: SegmentRef, key_groups: KeyGroupMask, is_whole: bool) -> SegmentRows:
+        row_bytes = _estimate_row_count(segment, key_groups) * self._table.layout.dtype.itemsize
+        size_bytes, request_count = (segment.location.length, 1) if is_whole else (row_bytes, 2)
+        with self._background.read_limiter.acquire_permit(size_bytes, request_count):
+            return self._read_segment(segment, key_groups, is_whole)
+
+    def _read_segment(self, segment: SegmentRef, key_groups: KeyGroupMask, is_whole: bool) -> SegmentRows:
         """Runs on a background thread."""
         location = segment.location
         description = f"state segment {location.path} (offset {location.offset})"
-        read_ranges = partial(self._background.read_ranges, location, limiter)
+        read_ranges = partial(self._background.read_ranges, location)
         source = ByteSource(description, read_ranges)
         if is_whole:
             source = create_memory_source(description, source.read_ranges([(0, location.length)])[0])

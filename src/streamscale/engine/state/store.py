@@ -23,6 +23,7 @@ from streamscale.engine.state.segments import decode_info, encode_segment, read_
 from streamscale.engine.state.sources import create_memory_source
 from streamscale.engine.state.table import RowTable
 from streamscale.graph.assignment import KeyGroupMask
+from streamscale.protocol.download_limit import DownloadLimit
 from streamscale.storage.base import RangeReader
 
 _NEVER = np.iinfo(np.int64).max
@@ -66,7 +67,7 @@ class StateStore(StateAccess):
         self._acquired_epochs = np.full(key_group_count, _NEVER)
         self._released_epochs = np.full(key_group_count, _NEVER)
 
-    def checkpoint(self, allow_new_bases: bool, upload: Upload) -> Iterator[WrittenSegment]:
+    def checkpoint(self, allow_new_bases: bool, upload: Upload, may_compact: bool = True) -> Iterator[WrittenSegment]:
         """Return the segments of the current epoch, encoded lazily. Consume all of them before any other call."""
         self._steps.finish_restore()
         since_epoch = self._undo_log.checkpoint_epoch
@@ -78,7 +79,7 @@ class StateStore(StateAccess):
             self._writer.release_key_groups(~self._owned)
         min_since_epochs = self._loans.get_min_since_epochs(self._epoch)
         return self._writer.write_checkpoint(
-            since_epoch, self._epoch, changes, self._owned, allow_new_bases, upload, min_since_epochs
+            since_epoch, self._epoch, changes, self._owned, allow_new_bases, upload, min_since_epochs, may_compact
         )
 
     def commit(self, epoch: int) -> None:
@@ -99,7 +100,7 @@ class StateStore(StateAccess):
         downloaded them.
         """
         self._steps.tasks.clear()
-        self._background.cancel_read_limiter()
+        self._background.replace_read_limiter()
         self._is_downloading = False
         self._discard_fetched_values(math.inf)
         self._roll_back_table(epoch)
@@ -135,11 +136,11 @@ class StateStore(StateAccess):
         added: KeyGroupMask,
         epoch: int,
         segments: list[SegmentRef],
-        read_concurrency: float = math.inf,
+        read_weight: float = 1.0,
         max_added_lag_s: float = 0.0,
     ) -> None:
         """Start loading added up to epoch. segments omits those of earlier calls for the same rescale."""
-        load_task = self._load_segments(added & ~self._owned, segments, read_concurrency)
+        load_task = self._load_segments(added & ~self._owned, segments, read_weight)
         self._steps.tasks.append(self._run_prefetch_round(load_task, epoch, max_added_lag_s))
         self._wake()
 
@@ -154,6 +155,9 @@ class StateStore(StateAccess):
         self._steps.tasks.append(self._run_prefetch_round(self._load_chunks(added, chunks), epoch, max_added_lag_s))
         self._wake()
 
+    def limit_downloads(self, limit: DownloadLimit) -> None:
+        self._background.download_limit = limit
+
     def poll(self) -> bool:
         """Apply a few milliseconds of background work, and return whether more is ready."""
         return self._steps.poll()
@@ -161,7 +165,7 @@ class StateStore(StateAccess):
     def cancel_prefetch(self) -> None:
         self._steps.tasks.clear()
         self._drop_tasks.clear()
-        self._background.cancel_read_limiter()
+        self._background.replace_read_limiter()
         self.prefetched_epoch, self.prefetched_bytes = None, 0
         self._export_gap_epochs[:] = _NEVER
         self._queue_drop(~self._owned & (self._acquired_epochs == _NEVER) & ~self._loans.get_foreign_key_groups())
@@ -253,7 +257,7 @@ class StateStore(StateAccess):
     def _load_restored_rows(
         self, owned: KeyGroupMask, epoch: int, segments: list[tuple[SegmentRef, KeyGroupMask]]
     ) -> Task:
-        yield from self._loader.load_segments(segments, None)
+        yield from self._loader.load_segments(segments, is_limited=False)
         self._acquire_key_groups(owned, epoch)
         self._steps.restore_task, self._is_downloading = None, self._table.count_remote_bytes() > 0
         if self._is_downloading:
@@ -307,11 +311,11 @@ class StateStore(StateAccess):
         yield from self._drop_key_groups(replaced)
         self._writer.planner.record_loaded(segments)
 
-    def _load_segments(self, added: KeyGroupMask, segments: list[SegmentRef], read_concurrency: float) -> LoadTask:
+    def _load_segments(self, added: KeyGroupMask, segments: list[SegmentRef], read_weight: float) -> LoadTask:
         live_segments = SegmentCatalog(segments).select_live_masks(self._operator, added)
         yield from self._prepare_load(added, live_segments)
-        limiter = self._background.create_read_limiter(read_concurrency) if segments else None
-        return (yield from self._loader.load_segments(live_segments, limiter))
+        self._background.replace_read_limiter(read_weight)
+        return (yield from self._loader.load_segments(live_segments, is_limited=True))
 
     def _load_chunks(self, added: KeyGroupMask, chunks: list[bytes]) -> LoadTask:
         segments, contents = [], []

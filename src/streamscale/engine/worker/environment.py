@@ -20,6 +20,7 @@ from streamscale.engine.worker.progress import OperatorMarker
 from streamscale.engine.worker.setups import SetupRunner
 from streamscale.graph.assignment import Slot
 from streamscale.graph.spec import JobGraph
+from streamscale.protocol.download_limit import DownloadLimit
 from streamscale.protocol.worker import WorkerEvent
 from streamscale.storage.base import ObjectStore
 
@@ -50,6 +51,7 @@ class WorkerEnvironment:
         self.marker = OperatorMarker(self.state_directory)
         self.preloading_reader = PreloadingReader(self.segment_reader, self.memory_budget.epoch_bytes)
         self.setups = SetupRunner(self.job, self.wake)
+        self._download_limit = DownloadLimit()
 
     def open_store(self, operator_index: int) -> StateStore:
         """Return a stateful operator's store, which is created on first use."""
@@ -66,7 +68,13 @@ class WorkerEnvironment:
                 self.preloading_reader,
                 self.wake,
             )
+            operator.store.limit_downloads(self._download_limit)
         return operator.store
+
+    def limit_downloads(self, limit: DownloadLimit) -> None:
+        self._download_limit = limit
+        for store in self.stores.values():
+            store.limit_downloads(limit)
 
     def read_lent_values(self, operator_index: int, field_name: str, rows: Rows) -> list[bytes]:
         """Any thread may call it."""

@@ -189,7 +189,8 @@ class Executor:
             start_s = time.monotonic()
             if isinstance(operator, StatefulOperator):
                 upload_compaction = partial(self._uploader.upload_compaction, epoch.done.attempt)
-                for info, content in operator.store.checkpoint(epoch.command.allow_new_bases, upload_compaction):
+                allow_new_bases, may_compact = epoch.command.allow_new_bases, not epoch.command.defers_compaction
+                for info, content in operator.store.checkpoint(allow_new_bases, upload_compaction, may_compact):
                     self._uploader.add_segment(epoch.done, info, content)
             elif isinstance(operator, SinkOperator) and (batch := operator.take_output()) is not None:
                 self._write_output(plan.name, batch, epoch)

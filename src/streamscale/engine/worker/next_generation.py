@@ -26,8 +26,8 @@ from streamscale.protocol.worker import COPY_PART_BYTES, PartitionNames, PeerCop
 
 # TLS handshakes are spread over this time per worker of the node, so that they leave CPU time for records.
 _CONNECT_TIME_PER_WORKER_S = 0.03
-# Divided among a node's workers. A tiny share of a round is bound by the store's latency, and must not end last.
-_MIN_NODE_READ_CONCURRENCY = 0.25
+# A tiny part of a round is bound by the store's latency, and must not end last.
+_MIN_READ_WEIGHT = 0.25
 # Copies get MAX_TRANSFER_FRACTION of the compute thread, averaged over this time, since a task can last as long.
 _COPY_WINDOW_S = 0.25
 # A rescale that removes no worker relieves the job, and so repays this much lag.
@@ -108,7 +108,6 @@ class NextGeneration:
         self._lag_per_store_s = (MAX_ADDED_LAG_S if removes_workers else _RELIEF_LAG_S) / max(1, len(self._receiving))
         new_owners = {address for handover in self.handovers.values() for address in handover.moved}
         node_worker_count = sum(slot.node_id == environment.slot.node_id for slot in addresses)
-        self._min_read_concurrency = _MIN_NODE_READ_CONCURRENCY / node_worker_count
         duration_s = _CONNECT_TIME_PER_WORKER_S * node_worker_count
         self._links_opened = environment.open_links(self.plan.get_peer_addresses() | new_owners, duration_s)
         self._links_opened.add_done_callback(lambda _: environment.wake())
@@ -125,12 +124,13 @@ class NextGeneration:
     def start_round(self, command: Prefetch) -> None:
         self._unanswered = command
         if command.peer_copy is None:
+            if command.segments:
+                self._environment.limit_downloads(command.download_limit)
             for index, handover in self._receiving.items():
                 segments = [each for each in command.segments if each.info.operator == self.plan.operators[index].name]
-                share = estimate_read_cost(segments) / command.cost_per_concurrent_read
-                read_concurrency = max(share, self._min_read_concurrency)
+                read_weight = max(estimate_read_cost(segments) / command.mean_read_cost, _MIN_READ_WEIGHT)
                 store = self._environment.stores[index]
-                store.prefetch(handover.added, command.epoch, segments, read_concurrency, self._lag_per_store_s)
+                store.prefetch(handover.added, command.epoch, segments, read_weight, self._lag_per_store_s)
             return
         self._incoming_copies = {
             index: _IncomingCopies(each.old_owner_count) for index, each in self._receiving.items()

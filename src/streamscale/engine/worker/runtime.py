@@ -26,6 +26,7 @@ from streamscale.protocol.worker import (
     EpochAbandoned,
     Failed,
     FlushSinks,
+    LimitDownloads,
     MetricsReport,
     PollSources,
     Prefetch,
@@ -120,6 +121,8 @@ class WorkerRuntime:
                 attempt.flusher.start_final_flush()
             case Prefetch():
                 attempt.start_prefetch(message)
+            case LimitDownloads():
+                self._environment.limit_downloads(message.limit)
             case CancelPrefetch():
                 attempt.cancel_prefetch()
             case Preload():
@@ -145,6 +148,7 @@ class WorkerRuntime:
         self._restore_monitor = RestoreMonitor(self._environment, deploy.attempt)
         get_context().variables, get_context().submitted_at_s = deploy.variables, deploy.submitted_at_s
         get_context().submitted_files = deploy.submitted_files
+        self._environment.limit_downloads(deploy.download_limit)
         self._attempt = Attempt(self._environment, deploy, self._timer, self._report_progress)
         early_messages, self._early_messages = self._early_messages, []
         for message in early_messages:

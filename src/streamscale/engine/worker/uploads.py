@@ -74,7 +74,13 @@ class Uploader:
             self._running = wait(self._running, _RETRY_DELAY_S, FIRST_COMPLETED).not_done
             self._report_progress()
         part = BundlePart(self._job_name, done.attempt, done.epoch, content)
-        upload = self._executor.submit(lambda: add_reference(self._write_part(kind, part)))
+
+        def upload_part() -> None:
+            start_s = time.monotonic()
+            add_reference(self._write_part(kind, part))
+            done.upload_s = max(done.upload_s, time.monotonic() - start_s)
+
+        upload = self._executor.submit(upload_part)
         self._running.add(upload)
         self._uploads_by_epoch.setdefault(done.epoch, []).append(upload)
 

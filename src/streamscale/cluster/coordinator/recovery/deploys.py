@@ -42,7 +42,7 @@ class Deployer:
     """Starts an attempt on its workers, each with its own segments and unpublished parts."""
 
     def __init__(self, context: JobContext, deploy: Deploy, parts: list[tuple[Slot, OutputRef]]) -> None:
-        self._workers, self._deploy = context.workers, deploy
+        self._workers, self._deploy, self._download_pacer = context.workers, deploy, context.download_pacer
         self._segments = distribute_segments(context, deploy.assignment)
         self._unpublished: dict[Slot, list[OutputRef]] = {}
         for slot, part in parts:
@@ -51,9 +51,12 @@ class Deployer:
     def deploy_workers(self, previous: PreviousAttempt) -> None:
         deploy, attempts = self._deploy, self._workers.deployed_attempts
         survivors = {slot for slot in previous.assignment.get_slots() if attempts.get(slot) == previous.number}
-        self._send_deploy(deploy, deploy.assignment.get_slots() - survivors)
-        if survivors:
-            change = describe_change(previous.assignment, deploy.assignment)
+        new_slots = deploy.assignment.get_slots() - survivors
+        change = describe_change(previous.assignment, deploy.assignment) if survivors else None
+        loading_count = len(new_slots & self._segments.keys()) + (change.count_receivers() if change else 0)
+        deploy.download_limit = self._download_pacer.start_restore(loading_count)
+        self._send_deploy(deploy, new_slots)
+        if change:
             delta = replace(
                 deploy,
                 assignment=Assignment(deploy.assignment.generation, {}, {}),

@@ -15,14 +15,15 @@ from streamscale.cluster.coordinator.recovery.segment_distribution import (
     group_reads_by_slot,
     select_reads,
 )
+from streamscale.cluster.coordinator.rescaling.download_pacing import MIN_READ_COUNT
 from streamscale.cluster.coordinator.workers import compute_reservations
-from streamscale.graph.assignment import Assignment, Slot, get_node_ids
+from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import describe_change, find_involved_slots
 from streamscale.graph.transfer import DEFAULT_LINK_BYTES_PER_S, MAX_PEER_COPY_BYTES, estimate_transfer_s
 from streamscale.protocol.worker import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 
-# A round may take this long, plus the time to load its segments at the lowest expected rate of a worker or a read.
+# A round may take this long, plus the time to load its segments at the lowest expected rate of a read.
 ROUND_TIMEOUT_S = 60.0
 _MIN_BYTES_PER_S = 2e6
 MAX_ROUND_COUNT = 12
@@ -32,10 +33,6 @@ MAX_FINAL_ROUND_S = 10.0
 # The switch replaces a round if no worker and no node has to send and receive more bytes than this.
 MAX_HANDOVER_BYTES = 4 << 20
 MAX_NODE_HANDOVER_BYTES = 32 << 20
-# Each node uploads its checkpoints on about one connection, and a saturated store serves all connections alike.
-# With fewer reads than nodes, most of its bandwidth is therefore left for uploads. See journal/store-bandwidth.md.
-CONCURRENT_READS_PER_NODE = 0.5
-MIN_CONCURRENT_READ_COUNT = 4
 # The changes during a shorter copy are left to the switch.
 MAX_LAST_COPY_DURATION_S = 2.0
 # A large change to a wide job is about 0.5 MB per node. Sent to all at once, it would delay their epochs by a second.
@@ -87,6 +84,7 @@ class PrefetchRounds:
             self.failure = reply.failure
         elif reply.epoch == self.epoch and slot in self._loading:
             self._loading.remove(slot)
+            self._context.download_pacer.finish_prefetch(slot)
             self._loaded_bytes[slot] = reply.loaded_bytes
             if not self._loading:
                 self._durations_s.append(now_s - self._round_started_at_s)
@@ -145,10 +143,9 @@ class PrefetchRounds:
     ) -> None:
         context, new_slots = self._context, self._target.get_slots() - self._current.get_slots()
         command = Prefetch(context.attempt, self._target.generation, epoch, peer_copy=peer_copy)
-        costs = [estimate_read_cost(share) for share in segments.values()]
-        node_count = len(get_node_ids(self._current.placement))
-        read_count = max(MIN_CONCURRENT_READ_COUNT, CONCURRENT_READS_PER_NODE * node_count)
-        command.cost_per_concurrent_read = max(1.0, sum(costs) / read_count)
+        if costs := {slot: estimate_read_cost(share) for slot, share in segments.items() if share}:
+            command.download_limit = context.download_pacer.start_prefetch(costs)
+            command.mean_read_cost = sum(costs.values()) / len(costs)
         if peer_copy:
             segments = {slot: [] for slot in self._involved_slots}
         self._loading, self._round_count, command_bytes = set(segments), self._round_count + 1, 1
@@ -165,7 +162,7 @@ class PrefetchRounds:
             source = "the old owners" if peer_copy else "the checkpoint store"
             context.log_message(f"prefetch round {self._round_count} loads from {source}")
         self.epoch, self._next_batch_s = epoch, now_s
-        load_s = max([command.cost_per_concurrent_read, *costs]) / _MIN_BYTES_PER_S
+        load_s = sum(costs.values()) / MIN_READ_COUNT / _MIN_BYTES_PER_S
         self._round_started_at_s = now_s
         self._deadline_s = now_s + ROUND_TIMEOUT_S + (peer_copy.duration_s if peer_copy else load_s)
 
