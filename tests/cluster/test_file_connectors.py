@@ -1,14 +1,11 @@
 """JSON Lines input and file output on a real cluster, through deleted input files."""
 
 import json
-import os
 import re
 import shutil
-import signal
 from contextlib import closing
 
 import duckdb
-import pytest
 
 from tests.connectors.test_file_rotation import compress_file
 from tests.support.black_box import Cluster
@@ -87,29 +84,3 @@ def test_file_that_is_compressed_between_the_submission_and_the_first_listing_is
         path.write_text('{"id": 2}\n')
         (tmp_path / "started").touch()
         cluster.assert_output([{"id": value} for value in range(3)], timeout_s=60)
-
-
-@pytest.mark.parametrize(("fault", "written_length"), [("crash", 5), ("crash", 0), ("restart_rescale", 5)])
-def test_deleted_file_is_read_after_its_worker_exits(tmp_path, fault, written_length):
-    last_line = '{"id": 2}\n'
-    with closing(Cluster(tmp_path)) as cluster, open(tmp_path / "input/events.jsonl", "a", buffering=1) as file:
-        cluster.start()
-        file.write('{"id": 0}\n' + last_line[:written_length])  # A half-written line keeps the file unfinished.
-        code = """
-            events = job.source("events", JsonLinesSource("input"))
-            events.map("tag", lambda record: [record["id"], os.getpid()]).sink("out")
-        """
-        cluster.submit_job(code, "--rescale-mode=restart")
-        cluster.wait_for_output(1, timeout_s=60)
-        os.unlink(file.name)
-        cluster.append_records([{"id": 1}], "input/other.jsonl")
-        cluster.wait_for_output(2, timeout_s=60)
-        _, worker_pid = cluster.read_output()[0]
-        if fault == "crash":
-            os.kill(worker_pid, signal.SIGKILL)
-        else:
-            cluster.rescale_operators(events=2)
-        wait_until(lambda: not os.path.exists(f"/proc/{worker_pid}"))
-        file.write(last_line[written_length:])
-        cluster.wait_for_output(3, timeout_s=60)
-        assert [value for value, _ in cluster.read_output()] == [0, 1, 2]

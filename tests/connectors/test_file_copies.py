@@ -11,7 +11,7 @@ import pytest
 from streamscale.api.connectors import InputDeletedError
 from streamscale.api.context import get_context
 from streamscale.connectors import JsonLinesSource
-from streamscale.connectors.files import compressed_files, followed_file, input_directory
+from streamscale.connectors.files import input_directory, listed_file
 from tests.connectors.test_file_losses import INTERRUPTIONS, get_warnings, read_all_ids
 from tests.connectors.test_file_rotation import HEADER_ID, Log, compress_file
 from tests.support.source_job import SourceJob
@@ -56,8 +56,7 @@ class RotatedLog(Log):
 
 @pytest.fixture(autouse=True)
 def remove_timeouts(monkeypatch):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
-    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 0)
     monkeypatch.setattr(get_context(), "submitted_at_s", time.time() - 1)
 
 
@@ -85,7 +84,7 @@ def test_archive_of_a_finished_file_is_not_decompressed_in_each_attempt(tmp_path
     log = start_log(tmp_path, range(1000))
     log.rotate_file(suffix=suffix)
     read_all_ids(log)
-    monkeypatch.setattr(compressed_files, "shutil", None)
+    monkeypatch.setattr(listed_file, "shutil", None)
     log.assert_remaining_ids([])
 
 
@@ -93,7 +92,8 @@ def test_archive_of_a_finished_file_is_not_decompressed_in_each_attempt(tmp_path
 @pytest.mark.parametrize(
     ("naming", "suffix"), [*((each, None) for each in NAMINGS), (NAMINGS[0], "gz"), (NAMINGS[2], "gz")]
 )
-def test_mirror_of_a_rotated_log_is_read_once(tmp_path, naming, suffix, is_listed_between):
+def test_mirror_of_a_rotated_log_is_read_once(tmp_path, monkeypatch, naming, suffix, is_listed_between):
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 3600)
     log, received = start_log(tmp_path, range(500), *naming), []
     for count in (1, 2):
         contents = {log.get_path(count - index): range(1000 * index, 1000 * (index + 1)) for index in range(count)}
@@ -147,10 +147,11 @@ def test_numbered_file_that_precedes_the_first_partition_is_reported(tmp_path):
 def test_generations_with_an_equal_header_are_read(tmp_path, first_ids, second_ids, header_count, copies, suffix):
     header, expected = [HEADER_ID] * header_count, []
     log = start_log(tmp_path, header + first_ids)
+    log.restart(lambda: JsonLinesSource(tmp_path, header_line_count=header_count))
     log.rotate_file(copies, suffix)
     read_all_ids(log)
     log.append_ids(*header, *second_ids)
-    assert read_all_ids(log) == header + second_ids
+    assert read_all_ids(log) == (header + second_ids if second_ids else [])
     for ids in ([4], [5, 6, 7], [8, 9]):
         log.rotate_file(copies, suffix)
         log.append_ids(*header, *ids)
@@ -179,15 +180,6 @@ def test_header_only_file_does_not_hide_the_archives_of_another_series(tmp_path)
     log.assert_remaining_ids([HEADER_ID, 1])
 
 
-def test_generations_with_equal_content_are_read(tmp_path):
-    log = start_log(tmp_path, [1, 1])
-    for _ in range(3):
-        log.rotate_file()
-        log.append_ids(1, 1)
-    log.restart()
-    log.assert_remaining_ids([1] * 6)
-
-
 @pytest.mark.parametrize("naming", NAMINGS)
 def test_growing_copy_is_not_read_before_the_truncation(tmp_path, naming):
     log = start_log(tmp_path, range(1000), *naming)
@@ -203,7 +195,7 @@ def test_growing_copy_is_not_read_before_the_truncation(tmp_path, naming):
 @pytest.mark.parametrize("pattern", [None, "events.jsonl*"])
 @pytest.mark.parametrize("backup_suffix", ["~", ".bak"])
 def test_longer_copy_that_leaves_a_backup_is_continued(tmp_path, monkeypatch, backup_suffix, pattern, interrupt):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 3600)
     log = start_log(tmp_path, range(2), pattern)
     for count in (3, 4, 5):
         log.append_ids(*range(count), name=".transfer")
@@ -254,7 +246,7 @@ def test_lines_that_are_read_between_copy_and_truncation_do_not_stop_the_job(tmp
 
 
 def test_longer_copy_that_is_written_in_place_is_continued_with_skip_deleted(tmp_path, monkeypatch):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 3600)
     log = start_log(tmp_path, range(1000))
     content = log.path.read_bytes() + b'{"id": -2}\n'
     log.restart(lambda: JsonLinesSource(tmp_path, skip_deleted=True))
@@ -263,14 +255,6 @@ def test_longer_copy_that_is_written_in_place_is_continued_with_skip_deleted(tmp
             assert read_all_ids(log) == []
             file.write(part)
     log.assert_remaining_ids([-2])
-
-
-def test_new_file_that_repeats_its_rotated_predecessor_is_reported(tmp_path):
-    log = start_log(tmp_path, range(1000))
-    log.rotate_file()
-    log.append_ids(*range(1001))
-    read_all_ids(log)
-    assert "'events.jsonl' is new, and is read whole" in get_warnings(log)
 
 
 @pytest.mark.parametrize("suffix", [None, "gz"])
@@ -307,31 +291,19 @@ def test_copy_with_the_name_and_header_of_another_series_is_not_read(tmp_path):
 
 @pytest.mark.parametrize("interrupt", INTERRUPTIONS)
 @pytest.mark.parametrize("transfer_count", [1, 2])
-@pytest.mark.parametrize("backup_name", ["events.jsonl.2024010{}", "events.jsonl.20240131", "backup/events.jsonl"])
-def test_longer_copy_with_a_dated_or_moved_backup_is_continued(tmp_path, backup_name, transfer_count, interrupt):
+def test_longer_copy_with_a_moved_backup_is_continued(tmp_path, transfer_count, interrupt):
     (tmp_path / "backup").mkdir()
     log = start_log(tmp_path, [0, 1])
     for first_id in range(2, 8, transfer_count):
         for last_id in (ids := range(first_id, first_id + transfer_count)):
             log.append_ids(*range(last_id + 1), name=".transfer")
             time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
-            log.path.rename(tmp_path / backup_name.format(last_id))
+            log.path.rename(tmp_path / "backup/events.jsonl")
             (tmp_path / ".transfer").rename(log.path)
         interrupt(log)
         assert read_all_ids(log) == list(ids)
     log.restart()
     assert read_all_ids(log) == []
-
-
-def test_change_of_permissions_does_not_make_a_successor_a_longer_copy(tmp_path):
-    log = start_log(tmp_path, [0, 1])
-    log.path.rename(f"{log.path}.20240131")
-    log.append_ids(0, 1, 2)
-    time.sleep(0.05)
-    for path in tmp_path.iterdir():
-        path.chmod(0o660)
-    log.restart()
-    log.assert_remaining_ids([0, 1, 2])
 
 
 def test_split_line_waits_without_a_lease(tmp_path):
@@ -354,8 +326,7 @@ def test_split_line_without_a_lease_is_a_dead_letter_once_the_successor_is_writt
         assert (read_all_ids(log), [letter.record for letter in log.dead_letters]) == ([1], ['{"id"'])
 
 
-@pytest.mark.parametrize("is_polled", [False, True])
-def test_truncation_after_a_listed_copy_causes_a_discovery(tmp_path, monkeypatch, is_polled):
+def test_truncation_after_a_listed_copy_causes_a_discovery(tmp_path, monkeypatch):
     monkeypatch.setattr(input_directory, "_TIMESTAMP_RESOLUTION_NS", -1)
     log = start_log(tmp_path, [0, 1])
     shutil.copy2(log.path, log.get_path(1))
@@ -363,14 +334,14 @@ def test_truncation_after_a_listed_copy_causes_a_discovery(tmp_path, monkeypatch
     sources = [reader._source for reader in log.readers]
     assert not any(source.may_have_new_partitions() for source in sources)
     log.path.write_text('{"id": 2}\n')
-    for reader in log.readers if is_polled else ():
+    for reader in log.readers:
         reader.poll_end_offsets()
     assert any(source.may_have_new_partitions() for source in sources)
 
 
 @pytest.mark.parametrize("sibling", ["events-2.jsonl", "events-b.jsonl"])
 def test_batches_that_are_renamed_onto_one_name_are_not_delayed(tmp_path, monkeypatch, sibling):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 3600)
     log = start_log(tmp_path, [0])
     log.append_ids(-2, name=sibling)
     assert read_all_ids(log) == [-2]
@@ -378,23 +349,6 @@ def test_batches_that_are_renamed_onto_one_name_are_not_delayed(tmp_path, monkey
         log.replace_file(log.path.name, value)
         os.utime(log.path, (0, get_context().submitted_at_s + value))
         assert read_all_ids(log) == [value]
-
-
-@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
-@pytest.mark.parametrize("is_listed_between", [False, True])
-@pytest.mark.parametrize("suffix", [None, "gz"])
-def test_small_file_with_a_copied_backup_continues_in_its_longer_copy(tmp_path, suffix, is_listed_between, interrupt):
-    log = start_log(tmp_path, [0, 1])
-    for value in (2, 3):
-        shutil.copy2(log.path, backup := log.get_path(20240100 + value))
-        if suffix:
-            compress_file(backup)
-        if is_listed_between:
-            assert read_all_ids(log) == []
-        log.replace_file(log.path.name, *range(value + 1))
-        interrupt(log)
-        assert read_all_ids(log) == [value]
-    log.assert_remaining_ids([])
 
 
 def test_records_after_a_header_are_read_in_order_after_copytruncate(tmp_path):
@@ -413,15 +367,6 @@ def test_file_of_which_only_the_header_was_read_continues_in_its_copy(tmp_path, 
     log.rotate_file(copies=True, suffix=suffix)
     log.append_ids(*header, 2)
     log.assert_remaining_ids([0, 1, *header, 2])
-
-
-def test_listed_temporary_file_with_a_process_id_is_continued_by_a_later_replacement(tmp_path):
-    log, temporary = start_log(tmp_path, range(3)), tmp_path / "events.jsonl.48213"
-    log.append_ids(*range(4), name=temporary.name)
-    assert read_all_ids(log) == [3]
-    temporary.rename(log.path)
-    log.replace_file(log.path.name, *range(5))
-    log.assert_remaining_ids([4])
 
 
 def test_replacement_beside_the_next_temporary_file_is_no_new_generation(tmp_path):
@@ -456,7 +401,8 @@ def test_mirrored_archive_with_an_omitted_name_is_read_to_its_end(tmp_path, patt
 
 
 @pytest.mark.parametrize("pattern", ["events.jsonl", None])
-def test_mirrored_archive_that_is_listed_beside_its_original_is_read(tmp_path, pattern):
+def test_mirrored_archive_that_is_listed_beside_its_original_is_read(tmp_path, monkeypatch, pattern):
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 3600)
     log = start_log(tmp_path, range(500), pattern, "events.{}.jsonl")
     log.replace_file("events.1.jsonl", *range(1000))
     compress_file(log.get_path(1), "gz")
@@ -476,7 +422,8 @@ def test_mirrored_archive_of_a_file_with_one_record_is_read(tmp_path, first_coun
 
 @pytest.mark.parametrize("interrupt", INTERRUPTIONS)
 @pytest.mark.parametrize("first_count", [1, 2])
-def test_omitted_archive_is_read_if_each_transfer_is_listed(tmp_path, first_count, interrupt):
+def test_omitted_archive_is_read_if_each_transfer_is_listed(tmp_path, monkeypatch, first_count, interrupt):
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 3600)
     log = start_log(tmp_path, range(first_count), "events.jsonl", "events.{}.jsonl")
     log.replace_file("events.1.jsonl", *range(1000))
     compress_file(log.get_path(1), "gz")
@@ -492,18 +439,10 @@ def test_omitted_archive_is_not_decompressed_at_each_listing(tmp_path, monkeypat
     log = start_log(tmp_path, range(500), "events.jsonl", "events.{}.jsonl")
     log.replace_file("events.1.jsonl", *range(1000))
     compress_file(log.get_path(1), "gz")
+    log.replace_file("events.jsonl")
     read_all_ids(log)
-    monkeypatch.setattr(compressed_files, "shutil", None)
+    monkeypatch.setattr(listed_file, "shutil", None)
     assert read_all_ids(log) == []
-
-
-def test_omitted_archive_of_another_log_with_the_same_header_is_not_read(tmp_path):
-    log = start_log(tmp_path, [-1], "events.jsonl")
-    log.append_ids(-1, 100, name="events-2.jsonl")
-    compress_file(tmp_path / "events-2.jsonl")
-    ids = read_all_ids(log)
-    log.replace_file("events.jsonl", -1, 0)
-    assert ids + read_all_ids(log) == [0]
 
 
 @pytest.mark.parametrize("header", [[-1], [-1, -2]])
@@ -515,27 +454,14 @@ def test_mirrored_file_of_which_only_the_header_was_read_continues_in_its_archiv
     log.assert_remaining_ids([0, 1, *header, 2])
 
 
-@pytest.mark.parametrize(("trigger", "suffix"), [("copytruncate", None), ("copytruncate", "gz"), ("mirror", "gz")])
-def test_omitted_file_that_may_continue_a_header_is_reported(tmp_path, trigger, suffix):
+@pytest.mark.parametrize("suffix", [None, "gz"])
+def test_omitted_file_that_may_continue_a_header_is_reported(tmp_path, suffix):
     log = start_log(tmp_path, [-1], "events.jsonl", "events.{}.jsonl")
-    if trigger == "copytruncate":
-        log.append_ids(0, 1)
-        log.rotate_file(copies=True, suffix=suffix)
-        log.append_ids(-1, 2)
-    else:
-        log.replace_file("events.1.jsonl", -1, 0, 1)
-        compress_file(log.get_path(1))
-        log.replace_file("events.jsonl", -1, 2)
+    log.append_ids(0, 1)
+    log.rotate_file(copies=True, suffix=suffix)
+    log.append_ids(-1, 2)
     read_all_ids(log)
     assert f"{log.get_path(1, suffix).name!r} may be a generation of 'events.jsonl'" in get_warnings(log)
-
-
-def test_omitted_log_with_the_same_header_and_a_writer_is_not_reported(tmp_path):
-    log = start_log(tmp_path, [-1], "events.jsonl")
-    log.append_ids(-1, 100, name="events-2.jsonl")
-    with (tmp_path / "events-2.jsonl").open("a"):
-        log.append_ids(0)
-        log.assert_remaining_ids([0])
 
 
 @pytest.mark.parametrize("suffix", [None, "gz"])
@@ -548,19 +474,8 @@ def test_header_does_not_continue_in_a_later_generation_that_reuses_its_inode(tm
     log.append_ids(1)
     log.path.rename(log.get_path(1))
     log.append_ids(-1, 2)
-    monkeypatch.setattr(input_directory, "read_birth_time_s", lambda entry: entry.stat().st_mtime)
     log.restart()
     log.assert_remaining_ids([0, -1, 1, -1, 2])
-
-
-def test_listed_temporary_file_is_continued_after_a_restart(tmp_path):
-    log, temporary = start_log(tmp_path, range(3)), tmp_path / "events.jsonl.48213"
-    log.append_ids(*range(4), name=temporary.name)
-    read_all_ids(log)
-    log.restart()
-    temporary.rename(log.path)
-    log.replace_file(log.path.name, *range(5))
-    assert read_all_ids(log) == [4]
 
 
 def test_archive_beside_an_empty_plain_file_is_read(tmp_path):
@@ -572,25 +487,13 @@ def test_archive_beside_an_empty_plain_file_is_read(tmp_path):
     assert read_all_ids(log) == [1, 2, 3]
 
 
-def test_longer_copy_is_continued_after_a_chmod_of_its_backup(tmp_path):
-    log = start_log(tmp_path, [0, 1])
-    log.append_ids(0, 1, 2, name=".transfer")
-    time.sleep(0.05)  # Change times must differ by more than the resolution of the kernel's clock.
-    backup = log.path.rename(log.get_path(20240131))
-    (tmp_path / ".transfer").rename(log.path)
-    time.sleep(0.05)
-    backup.chmod(0o644)
-    assert read_all_ids(log) == [2]
-
-
 @pytest.mark.parametrize("successor_ids", [[], [-1]])
-def test_omitted_archive_of_a_header_is_reported_before_the_successor_has_records(tmp_path, successor_ids):
+def test_omitted_archive_of_a_header_is_read_before_the_successor_has_records(tmp_path, successor_ids):
     log = start_log(tmp_path, [-1], "events.jsonl", "events.{}.jsonl")
     log.replace_file("events.1.jsonl", -1, 0, 1)
     compress_file(log.get_path(1))
     log.replace_file("events.jsonl", *successor_ids)
-    read_all_ids(log)
-    assert "'events.1.jsonl.gz' may be a generation of 'events.jsonl'" in get_warnings(log)
+    log.assert_remaining_ids([0, 1])
 
 
 @pytest.mark.parametrize("interrupt", INTERRUPTIONS)
@@ -605,6 +508,5 @@ def test_finished_header_does_not_continue_in_a_read_generation_that_reuses_its_
     log.replace_file(log.get_path(3).name, -1)
     log.append_ids(0, 1, name=log.get_path(2).name)
     log.get_path(1).unlink()
-    monkeypatch.setattr(input_directory, "read_birth_time_s", lambda entry: entry.stat().st_mtime)
     interrupt(log)
     log.assert_remaining_ids([])

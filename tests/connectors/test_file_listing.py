@@ -7,7 +7,7 @@ import time
 import pytest
 
 from streamscale.api.context import get_context
-from streamscale.connectors.files import directory_listing, input_directory
+from streamscale.connectors.files import directory_listing, input_directory, listed_file
 from tests.connectors.test_file_losses import read_all_ids
 from tests.connectors.test_file_rotation import Log, compress_file
 
@@ -15,7 +15,7 @@ from tests.connectors.test_file_rotation import Log, compress_file
 @pytest.fixture
 def log(tmp_path, monkeypatch):
     monkeypatch.setattr(get_context(), "submitted_at_s", time.time())
-    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 3600)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 3600)
     monkeypatch.setattr(directory_listing, "_TRANSFER_TIMEOUT_S", 3600)
     return Log(tmp_path / "input", worker_count=1)
 

@@ -9,9 +9,8 @@ import time
 
 import pytest
 
-from streamscale.api.connectors import DELETED_OFFSET
 from streamscale.api.context import get_context
-from streamscale.connectors.files import followed_file, input_directory, unseen_files
+from streamscale.connectors.files import input_directory, listed_file
 from tests.connectors.test_file_rotation import HEADER_ID, Log, compress_file, is_open
 
 INTERRUPTIONS = [lambda log: None, Log.restart, Log.rescale]
@@ -19,10 +18,7 @@ INTERRUPTIONS = [lambda log: None, Log.restart, Log.rescale]
 
 @pytest.fixture
 def log(tmp_path, monkeypatch):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
-    monkeypatch.setattr(followed_file, "_MAX_CHECK_INTERVAL_S", 0)
-    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 0)
-    monkeypatch.setattr(unseen_files, "REGISTRATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 0)
     monkeypatch.setattr(get_context(), "submitted_at_s", time.time())
     return Log(tmp_path / "input")
 
@@ -35,33 +31,12 @@ def get_warnings(log):
     return "".join(reader.describe_warning() for reader in log.readers)
 
 
-@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
-def test_appends_to_a_moved_and_finished_file_are_read(log, interrupt):
-    log.path.rename(log.directory / "../archived.jsonl")
-    for value in (1, 2):
-        assert (read_all_ids(log), log.offsets[0]) == ([], DELETED_OFFSET)
-        interrupt(log)
-        log.append_ids(value, name="../archived.jsonl")
-        assert read_all_ids(log) == [value]
-
-
 def test_deleted_file_is_read_until_its_writer_closes_it(log):
     with log.path.open("a", buffering=1) as file:
         log.path.unlink()
-        assert (read_all_ids(log), log.offsets[0]) == ([], DELETED_OFFSET)
+        assert read_all_ids(log) == []
         file.write('{"id": 1}\n')
     assert (read_all_ids(log), read_all_ids(log), is_open(log.path)) == ([1], [], False)
-
-
-@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
-@pytest.mark.parametrize("added_ids", [[], [1]])
-def test_new_file_with_the_content_of_a_deleted_one_is_read_whole_and_reported(log, interrupt, added_ids):
-    log.path.unlink()
-    read_all_ids(log)
-    interrupt(log)
-    log.append_ids(HEADER_ID, 0, *added_ids)
-    assert read_all_ids(log) == [HEADER_ID, 0, *added_ids]
-    assert "'events.jsonl' is new, and is read whole" in get_warnings(log)
 
 
 @pytest.mark.parametrize("remove_file", [Log.rotate_file, lambda log: log.path.unlink()])
@@ -72,12 +47,6 @@ def test_split_line_waits_until_its_writer_closes_the_file(log, remove_file):
         assert read_all_ids(log) == []
         file.write(b': 1}\n{"i')
     assert (read_all_ids(log), [letter.record for letter in log.dead_letters]) == ([1], ['{"i'])
-
-
-def test_equal_file_that_follows_a_moved_one_at_once_is_new(log):
-    log.path.rename(log.directory / "../archived.jsonl")
-    log.append_ids(HEADER_ID, 0)
-    assert read_all_ids(log) == [HEADER_ID, 0]
 
 
 def test_file_that_is_restored_with_its_modification_time_is_not_read_again(log):
@@ -145,8 +114,8 @@ def test_copy_of_the_directory_without_times_reads_only_the_unread_generations(l
     if suffix and seed % 2:
         compress_file(old, suffix)
     log.path.rename(finished)
-    log.append_ids(HEADER_ID)
-    assert read_all_ids(log) == [HEADER_ID]
+    log.append_ids(HEADER_ID, 99)
+    assert read_all_ids(log) == [HEADER_ID, 99]
     for value, path in enumerate(unread, 1):
         log.append_ids(value)
         log.path.rename(path)
@@ -162,8 +131,8 @@ def test_decompressed_copy_is_not_identified_by_the_inode_that_it_reuses(log, mo
     create_file, call_indexes = tempfile.TemporaryFile, itertools.count()
     freed_path = log.directory / "../freed"
     log.path.rename(f"{log.path}.4")
-    log.append_ids(HEADER_ID)
-    assert read_all_ids(log) == [HEADER_ID]
+    log.append_ids(HEADER_ID, 99)
+    assert read_all_ids(log) == [HEADER_ID, 99]
     os.link(log.path, freed_path)
     for value in (1, 2, 3):
         log.append_ids(value)
@@ -191,7 +160,7 @@ def test_backup_copy_of_a_finished_file_is_not_read_from_a_copy_of_the_directory
 def test_finished_file_with_only_a_header_does_not_hide_a_compressed_generation(log):
     log.path.rename(f"{log.path}-20240101")
     log.append_ids(HEADER_ID)
-    assert read_all_ids(log) == [HEADER_ID]
+    assert read_all_ids(log) == []
     compress_file(log.path.rename(f"{log.path}-20240102"))
     read_all_ids(log)
     log.append_ids(HEADER_ID, 1)
@@ -212,57 +181,3 @@ def test_generation_in_an_unsupported_format_is_reported_unless_it_was_read(log)
     log.restart()
     assert read_all_ids(log) == []
     assert "'events.jsonl-20240102.deflate' may have unread records" in get_warnings(log)
-
-
-def create_and_remove_file(log, name):
-    log.append_ids(1, name=name)
-    (log.directory / name).rename(log.directory.parent / name)
-    os.utime(log.directory, ns=(0, time.time_ns()))
-
-
-def test_file_that_is_created_and_moved_away_while_the_job_is_stopped_is_reported_once(log):
-    create_and_remove_file(log, "brief.jsonl")
-    for expected in (True, False):
-        log.restart()
-        assert read_all_ids(log) == []
-        assert ("created and removed while the job was not running" in get_warnings(log)) == expected
-
-
-def test_recurring_temporary_files_give_no_warning(log):
-    create_and_remove_file(log, ".lock")
-    read_all_ids(log)
-    create_and_remove_file(log, ".lock")
-    log.restart()
-    assert (read_all_ids(log), get_warnings(log)) == ([], "")
-
-
-@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
-def test_empty_file_that_is_filled_and_moved_away_is_reported(log, interrupt):
-    log.rotate_file()
-    (log.directory / "unused.jsonl").touch()
-    log.restart()
-    read_all_ids(log)
-    (log.directory / "unused.jsonl").unlink()
-    assert (read_all_ids(log), get_warnings(log)) == ([], "")
-    log.append_ids(1)
-    log.path.rename(log.directory / "../archived.jsonl")
-    log.append_ids(2)
-    interrupt(log)
-    assert read_all_ids(log) == [2]
-    assert "'events.jsonl' was last seen empty and then removed" in get_warnings(log)
-
-
-@pytest.mark.parametrize("suffix", [None, "gz"])
-def test_generation_that_joined_its_moved_predecessor_while_the_job_was_stopped_is_reported(log, suffix):
-    for day, is_stopped in ((1, False), (2, False), (3, True)):
-        log.append_ids(HEADER_ID, day)
-        assert is_stopped or read_all_ids(log) == [HEADER_ID, day]
-        path = log.path.rename(log.directory.parent / f"events.jsonl-2024010{day}")
-        assert is_stopped or read_all_ids(log) == []
-        if suffix:
-            compress_file(path, suffix)
-        log.append_ids(-day, name=f"other-{day}.jsonl")
-        log.restart()
-        assert read_all_ids(log) == [-day]
-        assert bool(get_warnings(log)) == is_stopped
-    assert "events.jsonl-20240103" in get_warnings(log)

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from streamscale.api.context import get_context
-from streamscale.connectors.files import followed_file, input_directory, unseen_files
+from streamscale.connectors.files import listed_file
 from tests.connectors.test_file_copies import start_log
 from tests.connectors.test_file_losses import get_warnings, read_all_ids
 from tests.connectors.test_file_rotation import compress_file
@@ -13,27 +13,36 @@ from tests.connectors.test_file_rotation import compress_file
 
 @pytest.fixture
 def log(tmp_path, monkeypatch):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
-    monkeypatch.setattr(input_directory, "ROTATION_TIMEOUT_S", 0)
-    monkeypatch.setattr(unseen_files, "REGISTRATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 0)
     monkeypatch.setattr(get_context(), "submitted_at_s", time.time() - 1)
     return start_log(tmp_path, [0])
 
 
-@pytest.mark.parametrize("expires", [False, True])
 @pytest.mark.parametrize("suffix", [None, "gz"])
 @pytest.mark.parametrize("copies", [False, True])
 @pytest.mark.parametrize("name_format", ["events.jsonl.{}", "events.{}.jsonl"])
-def test_generation_that_expires_between_two_listings_is_reported(log, capsys, name_format, copies, suffix, expires):
+def test_generations_between_two_listings_give_no_warning(log, name_format, copies, suffix):
     log.name_format = name_format
     for value in (1, 2, 3):
         log.rotate_file(copies, suffix)
         log.append_ids(value)
-    if expires:
-        log.get_path(2, suffix).unlink()
-    assert read_all_ids(log) == [1, 2, 3][expires:]
-    warnings = capsys.readouterr().err.splitlines()
-    assert [f"'{log.get_path(2, suffix).name}' was removed before" in each for each in warnings] == [True] * expires
+    log.assert_remaining_ids([1, 2, 3])
+
+
+@pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize("name_format", ["events.jsonl.{}", "events.{}.jsonl"])
+def test_generation_that_expires_between_two_listings_is_reported(log, capsys, name_format, suffix):
+    log.name_format = name_format
+    log.rotate_file(suffix=suffix)
+    log.append_ids(1)
+    assert read_all_ids(log) == [1]
+    for value in (2, 3, 4):
+        log.rotate_file(suffix=suffix)
+        log.append_ids(value)
+    for counter in (2, 3, 4):
+        log.get_path(counter, suffix).unlink()
+    assert read_all_ids(log) == [3, 4]
+    assert f"'{log.get_path(1, suffix).name}' is the oldest generation left" in capsys.readouterr().err
 
 
 @pytest.mark.parametrize("is_longer_copy", [False, True])
@@ -51,14 +60,14 @@ def test_generations_that_expire_while_the_job_is_stopped_are_reported(log, suff
     log.rotate_file(suffix=suffix)
     log.path.unlink()
     read_all_ids(log)
-    for value in (1, 2):
+    for value in (1, 2, 3):
         log.append_ids(value)
         log.rotate_file(suffix=suffix)
-    for counter in (2, 3):
+    for counter in (3, 4):
         log.get_path(counter, suffix).unlink()
     log.restart()
-    assert read_all_ids(log) == [2]
-    assert "'events.jsonl.1' is the oldest generation left" in get_warnings(log)
+    assert read_all_ids(log) == [2, 3]
+    assert f"'{log.get_path(2, suffix).name}' is the oldest generation left" in get_warnings(log)
 
 
 def test_repeated_transfers_of_a_rotated_log_give_no_warning(log):

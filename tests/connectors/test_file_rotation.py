@@ -12,14 +12,13 @@ import zipfile
 from contextlib import suppress
 from importlib import import_module
 from pathlib import Path
-from unittest import mock
 
 import pytest
 
 from streamscale.api.connectors import DELETED_OFFSET, InputDeletedError
 from streamscale.api.context import get_context
 from streamscale.connectors import JsonLinesSource
-from streamscale.connectors.files import followed_file, input_directory
+from streamscale.connectors.files import listed_file
 from streamscale.engine.sources import operator as source
 from streamscale.engine.sources.verification import verify_positions
 from tests.support.source_job import SourceJob
@@ -54,7 +53,7 @@ class Log(SourceJob):
 
 @pytest.fixture
 def log(tmp_path, monkeypatch):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 0)
     monkeypatch.setattr(get_context(), "submitted_at_s", time.time())
     return Log(tmp_path / "input")
 
@@ -72,7 +71,7 @@ def test_two_rotations_with_equal_first_lines_keep_every_record_in_order(log, in
 
 @pytest.mark.parametrize("interrupt", [lambda log: None, Log.restart, Log.rescale])
 def test_rotated_file_is_followed_until_its_writer_stops_and_is_finished_once(log, monkeypatch, interrupt):
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 3600)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 3600)
     log.rotate_file()
     log.append_ids(100)
     interrupt(log)
@@ -80,7 +79,7 @@ def test_rotated_file_is_followed_until_its_writer_stops_and_is_finished_once(lo
     assert log.offsets[0] != DELETED_OFFSET
     log.append_ids(1, name="events.jsonl.1")
     assert log.read_ids() == [1]
-    monkeypatch.setattr(followed_file, "ROTATION_TIMEOUT_S", 0)
+    monkeypatch.setattr(listed_file, "ROTATION_TIMEOUT_S", 0)
     for _ in range(2):
         interrupt(log)
         assert (log.read_ids(), log.read_ids(), log.offsets[0]) == ([], [], DELETED_OFFSET)
@@ -325,24 +324,7 @@ def is_open(path):
     return False
 
 
-@pytest.mark.parametrize("is_rotated", [False, True])
-def test_deleted_file_is_read_to_its_end_across_rescales(log, is_rotated):
-    with log.path.open("a", buffering=1) as file:
-        log.append_ids(1)
-        (log.path.rename(f"{log.path}.1") if is_rotated else log.path).unlink()
-        log.rescale()
-        assert (log.read_ids(), log.read_ids(), log.offsets[0]) == ([1], [], DELETED_OFFSET)
-        log.rescale()
-        file.write('{"id": 2}\n')
-    assert log.read_ids() == [2]
-
-
-def rescale_without_former_owner(log):
-    with mock.patch.object(input_directory, "close_after_handover", lambda close_file: close_file()):
-        log.rescale()
-
-
-@pytest.mark.parametrize("interrupt", [Log.restart, rescale_without_former_owner])
+@pytest.mark.parametrize("interrupt", [Log.restart, Log.rescale])
 def test_unfinished_file_that_a_new_reader_cannot_find_is_an_error(log, interrupt):
     log.append_ids(1)
     log.path.unlink()

@@ -28,7 +28,7 @@ def submit_job(monkeypatch):
 @pytest.mark.parametrize("rotation_count", [0, 1, 3])
 @pytest.mark.parametrize("is_written", [False, True])
 def test_only_the_generation_that_was_current_at_the_submission_is_read(
-    tmp_path, is_written, rotation_count, plain_count
+    tmp_path, submit_job, is_written, rotation_count, plain_count
 ):
     log = RotatedLog(tmp_path)
 
@@ -44,8 +44,7 @@ def test_only_the_generation_that_was_current_at_the_submission_is_read(
     log.append_ids(-3)
     for value in (-2, 0):
         rotate_and_append(value)
-    get_context().submitted_at_s = time.time()
-    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+    submit_job(log)
     if is_written:
         log.append_ids(1)
     for value in range(2, 2 + rotation_count):
@@ -130,16 +129,6 @@ def test_submitted_file_that_gets_a_numbered_name_is_read(
     log.assert_remaining_ids(list(range(1000 * (rotation_count + 1))))
 
 
-def test_omitted_log_with_the_header_of_a_submitted_file_is_not_read(tmp_path, submit_job):
-    log = RotatedLog(tmp_path, "events.jsonl")
-    log.append_ids(-1)
-    submit_job(log)
-    log.rotate_file()
-    log.append_ids(0)
-    log.append_ids(-1, 100, name="events-2.jsonl")
-    assert [value for value in read_all_ids(log) if value >= 0] == [0]
-
-
 def test_rotation_of_a_submitted_file_keeps_the_series_of_another_numbered_log(tmp_path, submit_job):
     log = RotatedLog(tmp_path, None, "events.{}.jsonl")
     log.append_ids(0)
@@ -186,7 +175,7 @@ def test_submitted_header_shows_which_omitted_names_are_generations(tmp_path, su
         log.append_ids(value)
         log.rotate_file()
         log.append_ids(-1)
-    assert read_all_ids(log) == [-1, 0, -1, 1, -1]
+    assert read_all_ids(log) == [-1, 0, -1, 1]
 
 
 @pytest.mark.parametrize("pattern", [None, "events.jsonl"])
@@ -194,7 +183,6 @@ def test_empty_submitted_file_keeps_the_series_of_another_numbered_log(tmp_path,
     log = RotatedLog(tmp_path, pattern)
     log.append_ids()
     submit_job(log)
-    log.path.unlink()  # The next file can reuse its inode.
     log.append_ids(100, name="events-2.jsonl")
     log.append_ids(0)
     assert sorted(read_all_ids(log)) == ([0] if pattern else [0, 100])
@@ -227,17 +215,6 @@ def test_first_delayed_archive_that_precedes_the_submission_is_not_read(tmp_path
         if log.get_path(2).exists():
             compress_file(log.get_path(2), "gz")
     log.assert_remaining_ids([0, 1, 2])
-
-
-@pytest.mark.parametrize("suffix", [None, "gz"])
-def test_unrecorded_file_that_is_copied_and_truncated_before_the_first_listing_is_read(tmp_path, suffix):
-    log = RotatedLog(tmp_path)
-    log.append_ids(0)
-    get_context().submitted_at_s = time.time()
-    time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
-    log.rotate_file(copies=True, suffix=suffix)
-    log.append_ids(1)
-    assert read_all_ids(log) == [0, 1]
 
 
 @pytest.mark.parametrize("suffix", [None, "gz"])

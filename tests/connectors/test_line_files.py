@@ -15,9 +15,9 @@ def test_lines_are_the_same_wherever_blocks_and_ranges_end(tmp_path, monkeypatch
     starts = [0, *accumulate(map(len, lines))]
     path = tmp_path / "events.jsonl"
     size_bytes = path.write_bytes(b"".join(lines) + b'{"half-written')
-    with line_files.open_descriptor(path) as descriptor:
+    with path.open() as file:
         for end in range(size_bytes + 2):
             expected = [(line, start) for line, start in zip(lines, starts, strict=False) if start < end]
-            blocks = list(line_files.read_lines(descriptor, 0, end, is_final=False))
+            blocks = list(line_files.read_lines(file.fileno(), 0, end, is_final=False))
             assert [pair for block in blocks for pair in zip(*block[:2], strict=True)] == expected
             assert (blocks[-1][2] if blocks else 0) == starts[len(expected)]

@@ -80,7 +80,6 @@ class WorkerLauncher:
                 node_slot_count=self._config.size.slot_count,
                 slot_memory_bytes=(self._config.size.memory_mb << 20) // self._config.size.slot_count,
                 ports=self._config.worker_ports,
-                agent_pid=os.getpid(),
                 outline=outline,
             )
 

@@ -10,7 +10,6 @@ import structlog
 
 from streamscale.cluster.agent.bundler import Bundler
 from streamscale.cluster.agent.coordinator_links import CoordinatorLink
-from streamscale.cluster.agent.deleted_files import DeletedFileHolder
 from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.agent.host_speed import HostSpeedMeter
 from streamscale.cluster.agent.launcher import WorkerLauncher
@@ -37,7 +36,6 @@ from streamscale.protocol.worker import (
     Deploy,
     EpochDone,
     Failed,
-    InputFileDeleted,
     MetricsReport,
     PollSources,
     Progress,
@@ -108,7 +106,6 @@ class Node:
         self._is_terminating = False
         self._start_pacer = StartPacer(self._has_queued_epochs)
         self._store_monitor = StoreMonitor(store)
-        self._deleted_files = DeletedFileHolder(tasks)
 
     def list_workers(self) -> list[Worker]:
         return [worker for job in self._jobs.values() for worker in job.workers.values()]
@@ -276,8 +273,6 @@ class Node:
             worker.is_between_epochs = worker.has_long_epochs
             job.metrics.add_report(worker.slot_index, event, asyncio.get_running_loop().time())
             self._send_due_metrics(job)
-        elif isinstance(event, InputFileDeleted):
-            self._deleted_files.hold_file(worker.process, event)
         elif not isinstance(event, EpochDone):
             worker.has_long_epochs &= not isinstance(event, Progress)
             self._send_event(RelayedEvent(job.name, worker.slot_index, event))

@@ -16,9 +16,6 @@ class ListedEntry(NamedTuple):
     path: str
     attributes: os.stat_result
 
-    def stat(self) -> os.stat_result:
-        return self.attributes
-
 
 def escape_name(name: str) -> str:
     return name.encode(errors="surrogateescape").decode(errors="backslashreplace")

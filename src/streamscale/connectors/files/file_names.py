@@ -2,7 +2,6 @@
 
 import os
 import re
-import zlib
 from collections import defaultdict
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -14,7 +13,6 @@ from streamscale.connectors.files.line_files import EMPTY_PREFIX, Prefix
 
 # In the name of a partition that was discovered in a compressed file. Each worker's copy of it has another inode.
 DECOMPRESSED_INODE = 1
-_SERIES_INODE_FLAG = 1 << 62  # see compute_archive_inode
 _CACHED_NAME_COUNT = 1 << 14
 _DEFAULT_SUFFIXES = (".jsonl", ".ndjson")
 # What logrotate, Logback and Python's logging handlers append: ".1", "-20240131", ".2024-01-31.0", ".2024-01-31_23-59".
@@ -37,11 +35,12 @@ class PartitionName(NamedTuple):
     file_name: str  # without a rotation suffix
     fingerprint: str  # of the first line
     inode: int = 0
-    generation: int = 0  # the number of earlier partitions with this fingerprint and inode
-    prefix: Prefix = EMPTY_PREFIX
+    generation: int = 0  # distinguishes names that are otherwise equal
+    prefix: Prefix = EMPTY_PREFIX  # up to CHECKSUM_BYTES
+    content: Prefix = EMPTY_PREFIX  # the whole file; not in the names of release 0.5
 
     def __str__(self) -> str:
-        identity = ".".join(f"{number:x}" for number in (self.inode, self.generation, *self.prefix))
+        identity = ".".join(f"{number:x}" for number in (self.inode, self.generation, *self.prefix, *self.content))
         return f"{self.file_name}@{self.fingerprint}#{identity}"
 
 
@@ -50,19 +49,11 @@ def parse_partition_name(partition: str) -> PartitionName:
     fingerprint, _, identity = suffix.partition("#")
     if not identity:
         return PartitionName(file_name, fingerprint)
-    inode, generation, length, checksum = (int(number, 16) for number in identity.split("."))
-    return PartitionName(file_name, fingerprint, inode, generation, Prefix(length, checksum))
+    inode, generation, *numbers = (int(number, 16) for number in identity.split("."))
+    return PartitionName(file_name, fingerprint, inode, generation, *map(Prefix, numbers[::2], numbers[1::2]))
 
 
-def compute_archive_inode(name: PartitionName) -> int:
-    """Return what replaces DECOMPRESSED_INODE in a new partition, so that each series numbers its own generations."""
-    return _SERIES_INODE_FLAG | zlib.crc32(get_series(name.file_name).encode())
-
-
-def is_decompressed_partition(name: PartitionName) -> bool:
-    return name.inode in (DECOMPRESSED_INODE, compute_archive_inode(name))
-
-
+@lru_cache(_CACHED_NAME_COUNT)
 def find_input_name(file_name: str, pattern: str | None) -> str | None:
     """Return the name that matches pattern: file_name, or file_name without its rotation suffix."""
     for name in (file_name, _ROTATION_SUFFIX.sub("", file_name)):
@@ -85,14 +76,19 @@ def list_original_names(file_name: str) -> tuple[str, ...]:
 @lru_cache(_CACHED_NAME_COUNT)
 def get_name_format(file_name: str) -> str:
     """Return what the names that one rotation scheme produces have in common."""
-    return re.sub(r"\d+", "/", _DATE.sub("/date/", file_name))
+    return re.sub(r"\d([\d._:T-]*\d)?", "/", file_name)
+
+
+@lru_cache(_CACHED_NAME_COUNT)
+def remove_rotation_suffix(file_name: str) -> str:
+    stem = _ROTATION_SUFFIX.sub("", file_name)
+    return stem if "." in stem else file_name
 
 
 @lru_cache(_CACHED_NAME_COUNT)
 def get_series(file_name: str) -> str:
     """Return the name without its date and rotation suffix. The files of a series succeed each other."""
-    stem = _ROTATION_SUFFIX.sub("", file_name)
-    name = stem if "." in stem else file_name
+    name = remove_rotation_suffix(file_name)
     return name[: date.start()] + name[date.end() :] if (date := _find_date(name)) else name
 
 
@@ -122,11 +118,6 @@ def is_numbered_name(name: str, input_name: str) -> bool:
         return False
     stem, extension = map(re.escape, os.path.splitext(input_name))
     return re.fullmatch(rf"{stem}[._-]\d[\d._:T-]*Z?{extension}", name) is not None
-
-
-def is_generation(name: str, input_name: str) -> bool:
-    """Return whether a rotation can give the file input_name, or one of its successors, this name."""
-    return get_series(name) == get_series(input_name) or is_numbered_name(name, input_name)
 
 
 def get_read_order(file_name: str, input_name: str, modified_ns: int) -> ReadOrder:

@@ -1,10 +1,9 @@
 """A source that follows a directory of growing JSON Lines files."""
 
 import os
-from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache
 from pathlib import Path
 from typing import Unpack
 
@@ -14,14 +13,14 @@ from streamscale.api.connectors import DELETED_OFFSET, InputDeletedError, Offset
 from streamscale.api.context import SubmittedFile, get_context
 from streamscale.connectors.files.directory_listing import escape_name
 from streamscale.connectors.files.directory_paths import resolve_directory
-from streamscale.connectors.files.file_copies import matches_proof, may_be_refilled
-from streamscale.connectors.files.file_names import find_input_name, get_monthly_series, parse_partition_name
+from streamscale.connectors.files.file_discovery import FileDiscovery
+from streamscale.connectors.files.file_names import get_monthly_series, parse_partition_name
 from streamscale.connectors.files.followed_file import FollowedFile
-from streamscale.connectors.files.initial_files import find_omitted_file
-from streamscale.connectors.files.input_directory import InputDirectory
+from streamscale.connectors.files.input_directory import MAX_HEADER_BYTES, InputDirectory, InputOptions, read_version
 from streamscale.connectors.files.input_warnings import InputWarnings
 from streamscale.connectors.files.line_files import read_lines
-from streamscale.connectors.files.submitted_files import list_submitted_files
+from streamscale.connectors.files.removed_files import RemovalWatcher
+from streamscale.connectors.files.submitted_files import find_omitted_file, list_submitted_files
 from streamscale.connectors.json_source import JsonOptions, JsonSource, SourceBatchBuilder
 from streamscale.connectors.record_parsing import RecordBlock
 from streamscale.errors import InvalidInputError
@@ -34,63 +33,89 @@ class JsonLinesSource(JsonSource):
     """Each file is a partition, and an offset is a byte position. Files may only be appended to.
 
     pattern selects file names (default: *.jsonl and *.ndjson). The default key is the file's first name.
+    A file is identified by its content, for which its first header_line_count lines do not suffice.
     """
 
-    def __init__(self, directory: str | Path, *, pattern: str | None = None, **options: Unpack[JsonOptions]) -> None:
+    def __init__(
+        self,
+        directory: str | Path,
+        *,
+        pattern: str | None = None,
+        header_line_count: int = 1,
+        **options: Unpack[JsonOptions],
+    ) -> None:
         super().__init__(**options)
         path = resolve_directory(directory)
         if path.is_file():
             raise InvalidInputError(
                 f"directory {str(directory)!r} is a file; pass its directory and pattern={path.name!r}"
             )
-        self._pattern = pattern
-        self._warnings = InputWarnings(str(path), partial(find_input_name, pattern=pattern))
-        self._directory = InputDirectory(str(path), pattern, self._warnings)
-        self._unpolled: set[str] = set()
+        if type(header_line_count) is not int or header_line_count < 0:
+            raise InvalidInputError(f"header_line_count is {header_line_count!r}; expected an integer >= 0")
+        self._header_line_count = header_line_count
+        self._path, self._pattern, self._warnings = str(path), pattern, InputWarnings(str(path))
+        self._watcher: RemovalWatcher | None = None  # in the primary worker; it outlives attempts
+        self.start_attempt()
 
     def describe_partition(self, partition: str) -> str:
         return parse_partition_name(partition).file_name
 
     def list_submitted_files(self, max_count: int) -> tuple[str, list[SubmittedFile]]:
         """Return this source's item of SubmittedFiles."""
-        return escape_name(self._directory.path), list_submitted_files(self._directory.path, self._pattern, max_count)
+        return escape_name(self._path), list_submitted_files(self._path, self._pattern, max_count)
 
     def describe_omitted_input(self, earlier_time_s: float) -> str:
         context = get_context()
         # submitted_files identifies rotated files, but only in the directories of the job's first submission.
-        if earlier_time_s >= context.submitted_at_s and escape_name(self._directory.path) in context.submitted_files:
+        if earlier_time_s >= context.submitted_at_s and escape_name(self._path) in context.submitted_files:
             return ""
-        name = find_omitted_file(self._directory.path, self._pattern, min(earlier_time_s, context.submitted_at_s))
+        name = find_omitted_file(self._path, self._pattern, min(earlier_time_s, context.submitted_at_s))
         return f"rotated files, such as {name!r}" if name else ""
 
     def start_attempt(self) -> None:
-        self._directory = InputDirectory(self._directory.path, self._pattern, self._warnings)
-        self._unpolled.clear()
+        self._directory = self._create_directory()
+        self._discovery = FileDiscovery(self._directory)
+        self._needs_listing = False
+        self._unpolled_markers: set[str] = set()
+
+    def _create_directory(self) -> InputDirectory:
+        options = InputOptions(self._path, self._pattern, self._header_line_count, self.skips_deleted_input)
+        return InputDirectory(options, self._warnings)
 
     def list_partitions(self) -> list[str]:
-        return InputDirectory(self._directory.path, self._pattern, self._warnings).discover_partitions(is_primary=True)
+        return FileDiscovery(self._create_directory()).discover_partitions(is_primary=True)
 
     def discover_partitions(self, known: Collection[str], is_primary: bool) -> list[str]:
-        self._warnings.check_removed_files(is_primary)
+        self._watcher = (
+            self._watcher or RemovalWatcher(self._path, self._pattern, self._warnings) if is_primary else None
+        )
+        if self._watcher:
+            self._watcher.read_changes()
         self._directory.verify_contents()
-        return self._directory.discover_partitions(is_primary) + self._directory.ignored_files.propose_markers()
+        partitions = self._discovery.discover_partitions(is_primary)
+        if self._watcher:
+            self._watcher.compare_listing(self._directory.listing)
+        return partitions
 
     def get_warning(self) -> str:
         return "" if self.skips_deleted_input else self._warnings.get_warning()
 
     def may_have_new_partitions(self) -> bool:
-        return self._directory.has_changed()
+        return self._discovery.has_changed()
 
     def register_partitions(self, partitions: Sequence[str]) -> list[str]:
         series = list(map(self._directory.register_partition, partitions))
+        if self._watcher:
+            self._watcher.record_partitions(map(self.describe_partition, partitions))
         # A merge orders months in any case. As one series, files with IDs would have late records.
         return series if self.merges_by_event_time else list(map(get_monthly_series, series))
 
     def acquire_partitions(self, positions: Mapping[str, Position]) -> None:
-        for partition, position in sorted(positions.items(), key=lambda item: self._directory.indexes.get(item[0], 0)):
-            self._directory.acquire_partition(partition, position)
-            if position.offset != DELETED_OFFSET:
-                self._unpolled.add(partition)
+        for partition in sorted(positions, key=lambda each: self._directory.index.indexes.get(each, 0)):
+            self._directory.acquire_partition(partition, positions[partition])
+            self._needs_listing = True
+            if partition not in self._directory.files and positions[partition].offset != DELETED_OFFSET:
+                self._unpolled_markers.add(partition)
 
     def release_partitions(self, partitions: Sequence[str]) -> None:
         self._directory.release_partitions(partitions)
@@ -100,37 +125,34 @@ class JsonLinesSource(JsonSource):
 
     def get_end_offsets(self, partitions: Sequence[str]) -> list[int]:
         directory = self._directory
-        needs_scan = not self._unpolled.isdisjoint(partitions)
-        has_directory_changed = cache(directory.has_changed)
-        for file in map(directory.files.get, partitions):
-            if file and may_be_refilled(file) and has_directory_changed():
-                needs_scan = True
-            elif file and file.is_open:
-                needs_scan |= not (file.is_unchanged_at(directory.path) if file.is_selected else file.refresh_status())
-            elif file:
-                needs_scan |= file.is_awaited
-        if needs_scan:
+        has_directory_changed = cache(lambda: read_version(self._path) != (directory.listed_version or ()))
+
+        def is_located(file: FollowedFile) -> bool:
+            if not file.is_open:
+                return file.is_finished
+            # What follows a header may be a later generation's, after copytruncate.
+            may_be_refilled = file.size_bytes <= MAX_HEADER_BYTES and file.has_changed() and has_directory_changed()
+            return (
+                not (may_be_refilled or (file.is_selected and not file.is_at_listed_path())) and file.refresh_status()
+            )
+
+        is_changed = not all(map(is_located, filter(None, map(directory.files.get, partitions))))
+        if is_changed or self._needs_listing:
+            self._needs_listing = False
             directory.locate_files()
-        end_offsets = list(map(self._report_end_offset, partitions))
-        self._unpolled.difference_update(partitions)
-        for partition in partitions:
-            if (file := directory.files.get(partition)) and file.update_process_path():
-                directory.changed_partitions.add(partition)
-        return end_offsets
+        if is_changed:
+            self._discovery.request_discovery()
+        return list(map(self._report_end_offset, partitions))
 
     def select_aliases(self, candidates: Sequence[str], partitions: Sequence[str]) -> set[str]:
-        """A name includes the inode at the discovery, which copytruncate changes."""
-        files, originals = self._directory.files, defaultdict[tuple[str, str], list[FollowedFile]](list)
-        for original in filter(None, map(files.get, partitions)):
-            originals[original.partition.file_name, original.partition.fingerprint].append(original)
+        """A name includes the inode and the size at the discovery, which differ in a replay."""
+        files, index = filter(None, map(self._directory.files.get, partitions)), self._directory.index
+        listed = [(index.find_log(file.partition.file_name), file.listed) for file in files if file.listed]
 
         def is_alias(candidate: str) -> bool:
-            name, file = parse_partition_name(candidate), files.get(candidate)
-            return any(
-                original.partition.inode != original.proof.inode == name.inode
-                or (file and file.entry and matches_proof(original, file.entry))
-                for original in originals[name.file_name, name.fingerprint]
-            )
+            name = parse_partition_name(candidate)
+            same_log = (each for log, each in listed if log == index.find_log(name.file_name))
+            return any(each.starts_with_partition(name) for each in same_log)
 
         return set(filter(is_alias, candidates))
 
@@ -154,35 +176,38 @@ class JsonLinesSource(JsonSource):
         directory = self._directory
         for partition, offset in offsets.items():
             if not (file := directory.files[partition]).advance_proof(offset):
-                inode = file.proof.inode
                 directory.locate_files()
-                if file.is_open and file.entry and file.size_bytes < offset and file.proof.inode != inode:
-                    file.rewind_proof(file.entry, offset)  # The last lines were read after copytruncate's copy.
+                if file.is_open and file.size_bytes < offset and file.listed:
+                    file.attach_incomplete_copy(file.listed)  # The last lines were read after copytruncate's copy.
                 elif not file.advance_proof(offset):
-                    raise self._build_truncation_error(file)
-        changed, directory.changed_partitions = directory.changed_partitions, set()
-        return {name: msgspec.msgpack.encode(directory.files[name].proof) for name in changed.union(offsets)}
+                    raise self._build_deletion_error(file)
+        changed, directory.changed_files = directory.changed_files, set()
+        partitions = [*offsets, *(name for name, file in directory.files.items() if file in changed)]
+        return {name: msgspec.msgpack.encode(directory.files[name].proof) for name in partitions}
 
     def _report_end_offset(self, partition: str) -> int:
-        if (file := self._directory.files.get(partition)) is None:
-            # A duplicate is reported as empty first, so that the reader accepts its deletion.
-            return 0 if partition in self._unpolled else DELETED_OFFSET
-        if file.is_open:
-            may_finish = not self._directory.decompressed_entries
-            return file.report_end_offset(may_finish, self._directory.get_latest_file(file.partition.file_name) is file)
-        if not file.is_finished and file.proof.deleted_size_bytes == file.proof.offset:
-            if partition in self._unpolled:
-                return file.proof.offset  # The reader accepts the deletion only after it has seen the end offset.
-        elif not file.is_finished and self._directory.is_being_rotated(file):
-            file.is_awaited = True
-            return file.get_read_offset()
-        if file.has_left_unobserved and not file.is_finished:
-            problem = "was removed while the limit of open files kept it closed; a last append may not have been read"
-            self._warnings.add_warning(file.proof.name, problem)
-        elif (file.is_truncated or file.is_awaited) and not self.skips_deleted_input:
-            raise self._build_truncation_error(file)
-        file.is_finished, file.is_truncated, file.is_awaited = True, False, False
-        return DELETED_OFFSET
+        directory = self._directory
+        if (file := directory.files.get(partition)) is None:
+            # A marker is reported as empty first, so that the reader accepts its deletion.
+            is_polled = partition not in self._unpolled_markers
+            self._unpolled_markers.discard(partition)
+            return DELETED_OFFSET if is_polled else 0
+        if file.is_finished:
+            return DELETED_OFFSET
+        if file.is_missing and file.proof.final_size_bytes != file.read_offset:
+            if directory.is_unstable(file):
+                return file.read_offset
+            if file.has_left_unobserved:
+                problem = "was removed while the limit of open files kept it closed; a last append may be unread"
+                self._warnings.add_warning(file.proof.name, problem)
+            elif not self.skips_deleted_input:
+                raise self._build_deletion_error(file)
+            file.proof.final_size_bytes = file.read_offset
+        final_size_bytes = file.proof.final_size_bytes
+        end_offset = file.report_end_offset(directory.index.get_latest_partition(file.partition.file_name) != partition)
+        if file.is_finished or file.proof.final_size_bytes != final_size_bytes:
+            directory.changed_files.add(file)
+        return end_offset
 
     def _read_range(self, file: FollowedFile, offset: int, end: int, builder: SourceBatchBuilder) -> int:
         """Return the next offset."""
@@ -198,9 +223,18 @@ class JsonLinesSource(JsonSource):
             offset = next_offset
         return offset
 
-    def _build_truncation_error(self, file: FollowedFile) -> InputDeletedError:
-        cause = "deleted" if file.is_awaited and not file.is_truncated else "truncated"
+    def _build_deletion_error(self, file: FollowedFile) -> InputDeletedError:
+        directory, name = self._directory, file.partition.file_name
+        for listed, reason in directory.unreadable_archives.items():
+            if directory.get_series(listed.name) == directory.get_series(name) and not directory.index.is_ignored(
+                listed
+            ):
+                return InputDeletedError(
+                    f"{listed.entry.path} may have unread records of partition {name!r}, but cannot be read "
+                    f"({reason}); decompress, restore or remove it"
+                )
         return InputDeletedError(
-            f"{self._directory.path}/{file.proof.name} was {cause} or replaced after {file.proof.offset} bytes were "
-            "read, and the directory has no copy of it; restore it, or set skip_deleted=True"
+            f"partition {name!r} was deleted, truncated or replaced, and may have had unread records: no file in "
+            f"{self._path} starts with the {file.proof.offset} bytes that were read from {file.proof.name!r}; "
+            "restore it, or set skip_deleted=True on the source"
         )

@@ -5,9 +5,7 @@ import io
 import os
 import re
 from collections.abc import Iterator
-from contextlib import contextmanager
 from itertools import accumulate
-from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
@@ -20,13 +18,14 @@ _LINE_END_PATTERN = re.compile(rb"[\n\r]")
 _VALUE_ENDS = (b"}", b"]")
 _SCAN_BYTES = 16 << 10
 _BLOCK_BYTES = 256 << 10
-_FINGERPRINT_BYTES = 4096
 CHECKSUM_BYTES = 4096
 # A record of the maximum size, with a byte order mark and CRLF, fits; a longer one is cut but still too large.
 _MAX_LINE_BYTES = MAX_RECORD_BYTES + 8
 
 
 class Prefix(NamedTuple):
+    """Identifies the first length bytes of a file by the checksum of their last CHECKSUM_BYTES."""
+
     length: int
     checksum: int
 
@@ -58,9 +57,12 @@ def compute_checksum(descriptor: int, offset: int) -> int | None:
     return xxhash.xxh32_intdigest(content) if len(content) == length else None
 
 
+def compute_prefix(head: bytes) -> Prefix:
+    return Prefix(len(head), xxhash.xxh32_intdigest(head))
+
+
 def read_prefix(descriptor: int) -> Prefix:
-    content = os.pread(descriptor, CHECKSUM_BYTES, 0)
-    return Prefix(len(content), xxhash.xxh32_intdigest(content))
+    return compute_prefix(os.pread(descriptor, CHECKSUM_BYTES, 0))
 
 
 def has_prefix(descriptor: int, prefix: Prefix) -> bool:
@@ -76,26 +78,12 @@ def has_equal_start(descriptor: int, other_descriptor: int, size_bytes: int) -> 
     )
 
 
-def has_several_lines(descriptor: int, size_bytes: int) -> bool:
-    return _find_line_end(descriptor, 0, size_bytes - len(b"\r\n")) > 0
-
-
-@contextmanager
-def open_descriptor(path: str | Path) -> Iterator[int]:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
-
-
-def read_fingerprint(descriptor: int) -> str:
-    """Return the hash of the first line, or "" if that line may be half-written."""
-    prefix = os.pread(descriptor, _FINGERPRINT_BYTES, 0)
-    if line_end := _LINE_END_PATTERN.search(prefix):
-        prefix = prefix[: line_end.start()]
-    is_complete = line_end or len(prefix) == _FINGERPRINT_BYTES or _measure_whole_value(prefix)
-    return xxhash.xxh32_hexdigest(prefix.rstrip()) if is_complete else ""
+def compute_fingerprint(head: bytes) -> str:
+    """Return the hash of the first line in a file's first CHECKSUM_BYTES, or "" if that line may be half-written."""
+    if line_end := _LINE_END_PATTERN.search(head):
+        head = head[: line_end.start()]
+    is_complete = line_end or len(head) == CHECKSUM_BYTES or _measure_whole_value(head)
+    return xxhash.xxh32_hexdigest(head.rstrip()) if is_complete else ""
 
 
 def _find_line_end(descriptor: int, start: int, end: int) -> int:

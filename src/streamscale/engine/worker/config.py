@@ -26,7 +26,6 @@ class WorkerConfig(msgspec.Struct, frozen=True):
     node_slot_count: int
     slot_memory_bytes: int
     ports: tuple[int, int] | None = None  # the first and the last that it may listen on
-    agent_pid: int = 0
     outline: GraphOutline | None = None  # of the submitted graph
 
 

@@ -16,7 +16,6 @@ import msgspec
 import uvloop
 
 from streamscale.api.context import get_context
-from streamscale.connectors.files.departed_file import agent_link
 from streamscale.engine.exchange.peers import PeerNetwork
 from streamscale.engine.exchange.shared_reads import SegmentServer, SharedSegmentReader
 from streamscale.engine.exchange.value_reads import REQUEST_PREFIX, ValueClient, ValueServer
@@ -31,7 +30,7 @@ from streamscale.engine.worker.runtime import Incoming, WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.error_messages import get_error_message
 from streamscale.errors import InvalidInputError
-from streamscale.protocol.worker import Deploy, Failed, InputFileDeleted, PeerUnreachable, WorkerCommand, WorkerEvent
+from streamscale.protocol.worker import Deploy, Failed, PeerUnreachable, WorkerCommand, WorkerEvent
 from streamscale.storage.factory import open_store
 from streamscale.submission.program import load_job
 from streamscale.transport.connection import Connection
@@ -75,8 +74,6 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
     def emit(event: WorkerEvent | WorkerHello) -> None:
         agent.send([msgspec.msgpack.encode(event)])
 
-    agent_link.pid = config.agent_pid
-    agent_link.hold_file = lambda process_path, inode: emit(InputFileDeleted(0, process_path, inode))
     try:
         object_store = open_store(config.store_url)
         state_directory = Path(config.state_directory).resolve()
