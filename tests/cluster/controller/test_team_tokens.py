@@ -58,7 +58,7 @@ ALLOWED_CREDENTIALS = {
     "PUT /teams/{team}/tokens/{token_id}": CLUSTER,
     "DELETE /teams/{team}/tokens/{token_id}": CLUSTER,
 }
-PAGE_CREDENTIALS = {"/": EVERYONE, "/openapi.json": EVERYONE, "/metrics": {"cluster", "viewer"}}
+PAGE_CREDENTIALS = {"/": EVERYONE, "/openapi.json": EVERYONE, "/metrics": EVERYONE}
 
 
 @pytest.fixture(scope="module")
@@ -120,6 +120,8 @@ def test_team_sees_only_its_own_jobs_and_their_private_text(cluster, tokens):
             assert b"billing" in send_request(url + API_PREFIX + path, tokens["cluster"])[1]
             body = send_request(url + API_PREFIX + path, tokens["ads"])[1]
             assert b"ads" in body and b"billing" not in body
+        metrics = send_request(f"{url}/metrics", tokens["ads viewer"])[1]
+        assert b"billing" not in metrics and (b'job_name="ads.counter"' in metrics) == (b"leader 1.0" in metrics)
         for name, expected in {"ads": "password of ads", "ads viewer": "[redacted]"}.items():
             jobs = json.loads(send_request(f"{url}{API_PREFIX}/jobs", tokens[name])[1])
             assert [job["reason"] for job in jobs if job["backend"] == "flink"] == [expected]

@@ -19,6 +19,7 @@ from streamscale.graph.outline import GraphOutline
 from streamscale.protocol.worker import JobProgram, WorkerEvent
 from streamscale.storage.base import ObjectStore
 from streamscale.transport.credentials import Credentials
+from streamscale.transport.tokens import derive_worker_token
 
 MIN_FREE_DISK_BYTES = 16 << 20
 _MFD_CLOEXEC = 1
@@ -70,7 +71,7 @@ class WorkerLauncher:
                 slot=Slot(self._config.node_id, slot_index),
                 program=await asyncio.to_thread(self._load_program, program.path),
                 store_url=self._store_url,
-                credentials=self._credentials,
+                credentials=Credentials(derive_worker_token(self._credentials.token, job), self._credentials.tls),
                 bind_host=self._config.access.bind_host,
                 advertise_host=self._config.access.advertise_host,
                 state_directory=str(process.state_directory),

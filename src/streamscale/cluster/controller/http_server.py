@@ -227,10 +227,9 @@ class ApiServer:
         return await self._get_health(request)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        if (await self._find_verified_caller(request)).team:
-            raise web.HTTPForbidden(text="/metrics needs the cluster's token or its viewer token")
+        caller = await self._find_verified_caller(request)
         headers = {"Content-Type": "text/plain; version=0.0.4; charset=utf-8"}
-        return web.Response(body=await render_metrics(self._get_leader()), headers=headers)
+        return web.Response(body=await render_metrics(self._get_leader(), caller), headers=headers)
 
     async def _get_openapi_description(self, request: web.Request) -> web.Response:
         await self._find_verified_caller(request)

@@ -7,8 +7,11 @@ from prometheus_client import PROCESS_COLLECTOR, CollectorRegistry, Metric, gene
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from streamscale.cluster.api import UNHEALTHY_CONDITIONS, ClusterStatus, JobStatus
+from streamscale.cluster.controller.access import CLUSTER_CALLER, Caller
 from streamscale.cluster.controller.endpoints import get_cluster_status
 from streamscale.cluster.controller.leader import Leader
+from streamscale.cluster.controller.team_endpoints import list_teams
+from streamscale.cluster.team_api import TeamStatus
 from streamscale.cluster.time_slices import iterate_in_time_slices
 
 JOB_STATES = (
@@ -49,13 +52,16 @@ class _Snapshot(CollectorRegistry):
         return self._metrics
 
 
-async def render_metrics(leader: Leader | None) -> bytes:
+async def render_metrics(leader: Leader | None, caller: Caller = CLUSTER_CALLER) -> bytes:
     """Return the text exposition format. A standby has only the metrics of its own process."""
     metrics = [*PROCESS_COLLECTOR.collect(), _create_gauge("controller_leader", "1 on the leader.", leader is not None)]
     statuses = leader.list_job_statuses() if leader else []
     if leader:
         metrics += _get_fleet_metrics(leader, await get_cluster_status(leader), statuses)
-    active = [status for status in statuses if status.state not in ("cancelled", "finished")]
+        metrics += _get_team_metrics(await list_teams(leader, caller))
+    active = [
+        status for status in statuses if caller.can_see(status.name) and status.state not in ("cancelled", "finished")
+    ]
     families = [_render_job_family(name, active) async for name in iterate_in_time_slices(JOB_METRICS)]
     name = "streamscale_operator_state_bytes"
     families.append(f"# HELP {name} The size of a stateful operator's state.\n# TYPE {name} gauge\n")
@@ -93,6 +99,15 @@ def _get_fleet_metrics(leader: Leader, cluster: ClusterStatus, statuses: list[Jo
         _create_family(counter, "decisions_deferred", "Deferred decisions.", "reason", cluster.deferred),
         _create_family(counter, "decisions_refused", "Refused decisions.", "reason", cluster.refused),
         counter("streamscale_evaluation_errors", "Exceptions in job evaluations.", leader.driver.error_count),
+    ]
+
+
+def _get_team_metrics(teams: list[TeamStatus]) -> list[Metric]:
+    reserved_slots = {team.name: team.reserved_slots for team in teams}
+    quotas = {team.name: quota for team in teams if (quota := team.settings.slot_quota)}
+    return [
+        _create_family(GaugeMetricFamily, "team_reserved_slots", "Slots reserved for a team.", "team", reserved_slots),
+        _create_family(GaugeMetricFamily, "team_slot_quota", "A team's quota of slots.", "team", quotas),
     ]
 
 

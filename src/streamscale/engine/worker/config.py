@@ -27,6 +27,7 @@ class WorkerConfig(msgspec.Struct, frozen=True):
     slot_memory_bytes: int
     ports: tuple[int, int] | None = None  # the first and the last that it may listen on
     outline: GraphOutline | None = None  # of the submitted graph
+    package_directory: str = ""  # of the job's requirements
 
 
 class WorkerHello(msgspec.Struct, frozen=True):
