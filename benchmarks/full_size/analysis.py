@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
+from benchmarks.full_size.critical_path import CAUSES, CriticalPath
 from benchmarks.full_size.host_sampling import CPU_MODES, PROCESS_ROLES
 from benchmarks.full_size.trace_archive import read_tables
 
@@ -109,6 +110,7 @@ class RunAnalysis:
             f"{np.mean(samples.freshness_s <= self._target_s):.1%} within {self._target_s:g} s."
         )
         self._print_stages(from_s, to_s)
+        self._print_critical_path(from_s, to_s)
         self._print_workers(from_s, to_s, rate)
         self._print_hosts(from_s, to_s)
 
@@ -167,6 +169,20 @@ class RunAnalysis:
         )
         shares = (f"{node} {count / last_nodes.total():.0%}" for node, count in last_nodes.most_common(6))
         print(f"\nMost often last: {', '.join(shares)}.")
+
+    def _print_critical_path(self, from_s, to_s):
+        if not {"epoch", "admission", "completion"} <= self._tables.keys():
+            return
+        times_s = CriticalPath(self._tables).attribute_time(self._origin_s + from_s, self._origin_s + to_s)
+        total_s = sum(times_s.values()) or 1.0
+        groups = list(dict.fromkeys(row.group for row in self._operators.values()))
+        shares = np.array([[times_s[group, cause] / total_s for cause in CAUSES] for group in groups])
+        rows = [(f"`{group}`", each) for group, each in zip(groups, shares, strict=True) if each.sum() > 0.03]
+        rows = [
+            [label, *(f"{share:.1%}" for share in (*each, each.sum()))]
+            for label, each in [*rows, ("All groups", shares.sum(axis=0))]
+        ]
+        print_table([f"Critical path, {total_s:.0f} s", *CAUSES, "Sum"], rows)
 
     def _find_slowest_path(self, means):
         path, candidates = [], list(self._operators)

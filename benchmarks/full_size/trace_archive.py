@@ -9,17 +9,19 @@ import numpy as np
 ARCHIVE_NAME = "trace.npz"
 # Seconds are stored as integers of this unit.
 TIME_UNIT_S = 0.001
+# A critical path needs consecutive epochs.
+EPOCH_BLOCK_LENGTH = 300
 # Stored as differences between consecutive rows, which compress far better.
 DIFFERENCED_COLUMNS = ("time_s", "epoch")
 
 
 def pack_trace(trace_directory, output_directory, checkpoint_stride=1):
-    """Keep the tasks of one in checkpoint_stride checkpoints. Every host selects the same ones."""
+    """Keep the tasks of one in checkpoint_stride checkpoints, and the epochs of one in that many blocks."""
     columns = defaultdict(list)
     for path in trace_directory.glob("*.jsonl"):
         for line in path.read_bytes().split(b"\n")[:-1]:
             for kind, fields in msgspec.json.decode(line):
-                if kind != "task" or zlib.crc32(b"%d" % fields["epoch"]) % checkpoint_stride == 0:
+                if _is_kept(kind, fields, checkpoint_stride):
                     for name, value in {"process": int(path.stem), **fields}.items():
                         columns[kind, name].append(value)
     arrays = {f"{kind}.{name}": _encode_column(name, np.array(values)) for (kind, name), values in columns.items()}
@@ -40,6 +42,13 @@ def read_tables(directory):
         for kind, columns in parts.items()
     }
     return {kind: table[table.time_s.argsort(kind="stable")] for kind, table in tables.items()}
+
+
+def _is_kept(kind, fields, stride):
+    """Every host selects the same events."""
+    if kind == "task":
+        return zlib.crc32(b"%d" % fields["epoch"]) % stride == 0
+    return kind != "epoch" or fields["epoch"] // EPOCH_BLOCK_LENGTH % stride == 0
 
 
 def _encode_column(name, values):

@@ -5,7 +5,8 @@ HOOKS names every internal of the product that the analysis depends on. A field 
 
 import os
 import time
-from collections import Counter
+import zlib
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,8 @@ from streamscale.scenario.bench.wrapping import wrap_on_import
 
 DIRECTORY_VARIABLE = "TRACE_DIRECTORY"
 FLUSH_INTERVAL_S = 4.0
+EPOCH_TIME_NAMES = ("start_s", "command_s", "input_s", "transfer_s", "values_s")
+MAX_AGE_S = 60.0
 PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 
 
@@ -37,11 +40,12 @@ class WorkerTrace:
     """Buffers the events of a worker's compute thread."""
 
     def __init__(self):
-        self.node_id = ""
+        self.node_id, self.slot = "", None
         self.events = []
         self.totals = Counter()
         self.arrival_times_s = {}  # of the latest input, by (attempt, epoch, operator index)
         self.started_operators = set()  # in this attempt
+        self.epochs = defaultdict(dict)  # by epoch: the fields of its "epoch" event so far
         self._flushed = {}
 
     def add_event(self, kind, **fields):
@@ -92,9 +96,35 @@ def trace_task(process_task):
                 operator_s=totals["operator_s"] - operator_s,
                 record_count=totals["record_count"] - record_count,
             )
+        _trace_epoch(task.epoch, index, start_s, arrival_s, cpu_s, totals["record_count"] - record_count)
         worker.flush_if_due()
 
     return run_task
+
+
+def _trace_epoch(epoch, operator_index, start_s, arrival_s, cpu_s, record_count):
+    """A worker's event for an epoch has the age of everything that its first task waited for."""
+    fields = worker.epochs[epoch.command.epoch]
+    if "start_s" not in fields:
+        fields.update(start_s=start_s, operator=operator_index, cpu_s=0.0, record_count=record_count)
+        fields["input_s"] = arrival_s if arrival_s < start_s else 0.0
+    fields["cpu_s"] += cpu_s
+    if epoch.unprocessed_count == 0:
+        fields, now_s = worker.epochs.pop(epoch.command.epoch), time.time()
+        # A missing time gets an age beyond that of any cause.
+        ages_s = {name: min(MAX_AGE_S, now_s - fields.get(name, 0.0)) for name in EPOCH_TIME_NAMES}
+        worker.add_event(
+            "epoch",
+            epoch=epoch.command.epoch,
+            address=_hash_address(epoch.plan.addresses[worker.slot]),
+            sender=fields.get("sender", 0),
+            **{name: fields.get(name, 0) for name in ("operator", "cpu_s", "record_count", "read_bytes")},
+            **ages_s,
+        )
+
+
+def _hash_address(address):
+    return zlib.crc32(address.encode())
 
 
 def trace_operator_cost(spend_time):
@@ -121,7 +151,8 @@ def call_after(record_call):
 
 
 def record_deploy(_result, _attempt, environment, deploy, *_):
-    worker.node_id = environment.slot.node_id
+    worker.node_id, worker.slot = environment.slot.node_id, environment.slot
+    worker.epochs.clear()
     worker.started_operators.clear()
     worker.add_event("deploy", attempt=deploy.attempt)
 
@@ -133,9 +164,34 @@ def record_budget_wait(wait_s, *_):
 def record_arrival(_result, _network, message, *_):
     if type(message).__name__ in ("Records", "LargeChunk"):
         worker.arrival_times_s[message.attempt, message.epoch, message.operator_index] = time.time()
+    elif type(message).__name__ == "Transfer":
+        worker.epochs[message.epoch].update(transfer_s=time.time(), sender=_hash_address(message.sender))
 
 
-def record_upload(_result, _tracker, node_id, report, *_):
+def record_command(_result, _attempt, command):
+    worker.epochs[command.epoch]["command_s"] = time.time()
+
+
+def record_value_reads(reads, _environment, _index, epoch, *_):
+    fields = worker.epochs[epoch]
+    for read in reads:
+        read.add_done_callback(lambda _: fields.update(values_s=time.time()))
+
+
+def record_read_bytes(content, *_):
+    """The reads are on other threads, so they count for the epoch that runs next."""
+    if epochs := list(worker.epochs):
+        fields = worker.epochs.get(min(epochs), {})
+        fields["read_bytes"] = fields.get("read_bytes", 0) + len(content)
+
+
+def record_admission(_result, _tracker, start, *_):
+    write_event("admission", epoch=start.epoch, is_checkpoint=start.is_checkpoint, has_shift=bool(start.shift))
+
+
+def record_report(completed_epoch, _tracker, node_id, report, *_):
+    if completed_epoch:
+        write_event("completion", node=node_id, epoch=report.epoch)
     if report.segments or report.outputs:
         write_event("upload", node=node_id, attempt=report.attempt, epoch=report.epoch)
 
@@ -187,10 +243,16 @@ HOOKS = {
     "streamscale.engine.worker.attempt": {
         "Attempt.__init__": call_after(record_deploy),
         "Attempt._process_task": trace_task,
+        "Attempt.start_epoch": call_after(record_command),
     },
+    "streamscale.engine.worker.lookahead": {"_request_values": call_after(record_value_reads)},
+    "streamscale.engine.exchange.value_reads": {"ValueClient.read_values": call_after(record_read_bytes)},
     "streamscale.engine.worker.slot_budget": {"SlotBudget.charge_busy_time": call_after(record_budget_wait)},
     "streamscale.engine.exchange.peers": {"PeerNetwork._receive_message": call_after(record_arrival)},
-    "streamscale.cluster.coordinator.epochs.acknowledgements": {"EpochTracker.add_report": call_after(record_upload)},
+    "streamscale.cluster.coordinator.epochs.acknowledgements": {
+        "EpochTracker.open_epoch": call_after(record_admission),
+        "EpochTracker.add_report": call_after(record_report),
+    },
     "streamscale.scenario.synthetic.costs": {"OperatorCost.spend_time": trace_operator_cost},
     "streamscale.scenario.bench.trace": {
         "JobTrace.__init__": call_after(record_graph),
