@@ -1,0 +1,6 @@
+# The critical path of a wide job on uneven machines
+
+## Questions for many machines
+
+1. On one machine, the chain of waits under a backlog is almost only work that queues at single overloaded workers, for 3 to 7 s each. Is that also true with real steal time and
+   a tunnel, or do reads of lent values dominate there? And how does speed vary within a second? A tenth of the largest job answers both, with every epoch traced.
