@@ -25,7 +25,7 @@ _MIN_EXCESS = 0.04
 # Receivers may exceed the level by this much, so that a few of them suffice.
 _RECEIVER_EXCESS = 0.04
 # A lender takes load back only if it is this far below the level. Slow hosts are often fast for a second.
-_RECALL_MARGIN = 0.1
+_RECALL_MARGIN = 0.12
 # A worker keeps this much of its own load, or its fixed costs would hide that it is fast again.
 _MIN_KEPT_FRACTION = 0.2
 _MAX_PARTNER_COUNT = 4  # of one worker in one shift
@@ -71,7 +71,6 @@ class WorkerLimits:
     worst_loads: Floats  # by the higher of its recent and its lasting cost, which decides what it can take
     transfer_budgets_s: Floats  # for this shift
     free_bytes: Floats  # for borrowed state
-    max_cold_bytes: Floats  # for this shift: of the key groups that it has not borrowed last time
 
 
 class GroupCosts(NamedTuple):
@@ -200,14 +199,10 @@ class GroupBalancer:
         is_moved = loans.fractions[candidates].cumsum() <= max_fraction
         if not is_return:
             is_moved &= loans.state_bytes[candidates].cumsum() <= max(0.0, limits.free_bytes[receiver])
-            cold_bytes = loans.state_bytes[candidates] * (loans.last_borrowers[candidates] != receiver)
-            # The first is exempt, or a large key group could never move.
-            is_moved &= (cold_bytes == 0) | (cold_bytes.cumsum() - cold_bytes < limits.max_cold_bytes[receiver])
         moved = candidates[is_moved][: max(1, int(budget_s / transfer_s))]
         self._holders[moved], fraction = receiver, float(loans.fractions[moved].sum())
         if not is_return:
             limits.free_bytes[receiver] -= loans.state_bytes[moved].sum()
-            limits.max_cold_bytes[receiver] -= loans.state_bytes[moved[loans.last_borrowers[moved] != receiver]].sum()
         for worker, sign in (sender, -1), (receiver, 1):
             limits.loads[worker] += sign * fraction * costs.recent_loads[worker]
             limits.worst_loads[worker] += sign * fraction * costs.worst_loads[worker]

@@ -13,13 +13,16 @@ from streamscale.protocol.work_samples import decode_samples
 Floats = NDArray[np.float64]
 
 # The time constants of the recent and the lasting averages. A host's slow periods last from seconds to minutes.
-_HORIZONS_S = np.array([[2.0], [6.0]])
+_HORIZONS_S = np.array([[1.0], [4.0]])
 _RECENT, _LASTING = 0, 1
 _TRANSFER_HORIZON_S = 30.0
 # The first samples of an attempt include cold caches, and too few records.
 _MIN_OBSERVED_S = 1.0
 # A member's estimate starts from its group's mean cost, which counts as this fraction of a mean member's records.
 _PRIOR_WEIGHT = 0.03
+# A slow host is also an erratic one. Its cost counts as this many standard deviations higher, which the many steady
+# workers of its group hardly notice. Only the deviation beyond the group's median counts.
+_DEVIATION_WEIGHT = 0.7
 
 
 class WorkerCosts:
@@ -41,6 +44,7 @@ class WorkerCosts:
         # Decayed sums. Each has a row for each of _HORIZONS_S.
         self._observed_s = np.zeros_like(_HORIZONS_S)
         self._busy_s, self._record_counts = np.zeros((2, len(_HORIZONS_S), len(self.member_slots)))
+        self._square_sums = np.zeros(len(self.member_slots))  # lasting: of each sample's cost, weighted by its records
         self._group_counts = np.zeros((len(_HORIZONS_S), len(members)))  # with those of earlier generations
         self._member_transfer_s, self._read_wait_s = np.zeros((2, len(self.member_slots)))
         # Decayed sums by group, with a row for loans and one for returns.
@@ -52,6 +56,7 @@ class WorkerCosts:
         indexes, previous_indexes = ([each._member_indexes[key] for key in keys] for each in (self, previous))
         self._busy_s[:, indexes] = previous._busy_s[:, previous_indexes]
         self._record_counts[:, indexes] = previous._record_counts[:, previous_indexes]
+        self._square_sums[indexes] = previous._square_sums[previous_indexes]
         if self._groups == previous._groups:
             self._observed_s, self._group_counts = previous._observed_s, previous._group_counts
             self._transfer_s, self._transfer_counts = previous._transfer_s, previous._transfer_counts
@@ -83,6 +88,10 @@ class WorkerCosts:
         self._observed_s = self._observed_s * decays + elapsed_s
         self._busy_s = self._busy_s * decays + sum_by_member(samples["busy_s"])
         self._record_counts = self._record_counts * decays + sum_by_member(samples["record_count"])
+        squares = samples["busy_s"].astype(np.float64) ** 2 / np.maximum(1, samples["record_count"])
+        self._square_sums = self._square_sums * decays[_LASTING] + sum_by_member(
+            squares * (samples["record_count"] > 0)
+        )
         self._read_wait_s = self._read_wait_s * decays[_RECENT] + sum_by_member(samples["read_wait_s"])
         self._member_transfer_s *= decays[_RECENT]
         self._member_transfer_s += sum_by_member(samples["loan_s"] + samples["return_s"])
@@ -119,7 +128,15 @@ class WorkerCosts:
         mean_costs_s = np.add.reduceat(self._busy_s, starts, axis=1) / group_counts
         prior_counts = (_PRIOR_WEIGHT * group_counts / np.diff(self._bounds))[:, groups]
         costs_s = (self._busy_s + prior_counts * mean_costs_s[:, groups]) / (self._record_counts + prior_counts)
+        costs_s += _DEVIATION_WEIGHT * self._compute_excess_deviations_s()
         # A stall lowers the recent rate, but not the demand.
         rates = (self._group_counts / self._observed_s).max(axis=0)[groups]
         loads = np.maximum(costs_s * rates, 1e-6)
         return loads[_RECENT], loads.max(axis=0)
+
+    def _compute_excess_deviations_s(self) -> Floats:
+        counts = np.maximum(self._record_counts[_LASTING], 1e-9)
+        deviations_s = np.sqrt(np.maximum(0, self._square_sums / counts - (self._busy_s[_LASTING] / counts) ** 2))
+        medians_s = [np.quantile(each, 0.5, method="lower") for each in np.split(deviations_s, self._bounds[1:-1])]
+        excesses_s: Floats = np.maximum(0, deviations_s - np.take(medians_s, self._member_groups))
+        return excesses_s

@@ -27,16 +27,15 @@ _URGENT_LOAD = 0.95
 _MIN_SHIFT_INTERVAL_S = 0.45
 _MIN_UPDATE_INTERVAL_S = 0.1
 # A worker's time for the transfers of one shift, which delay its epoch, and the most that they may take on average.
-_TRANSFER_BUDGET_S = 0.06
-_MAX_TRANSFER_FRACTION = 0.1
+_TRANSFER_BUDGET_S = 0.1
+_MAX_TRANSFER_FRACTION = 0.15
 # Until it is measured. Small values move this fast, and large ones faster, since only their rows move.
 _DEFAULT_TRANSFER_BYTES_PER_S = 100e6
 # Of a node's unreserved disk, for all values of the key groups that this job's workers borrow there.
 _FREE_DISK_FRACTION = 0.5
-# A borrower reads the values of a new loan over the network. It takes this much more state in a shift, or less the
-# more of its time it already waits for such reads.
-_COLD_BYTES_PER_SHIFT = 32 << 20
-_MAX_READ_WAIT_FRACTION = 0.2
+# A borrower without a queue waits one round trip for each epoch's values. One that waits for this fraction of its time
+# is limited by their bytes, and borrows no more.
+_MAX_READ_WAIT_FRACTION = 0.5
 # A borrower cannot rewrite what it got while the lender still restored. So old loans end, a few at a time.
 _MAX_LOAN_S = 600.0
 _EXPIRED_FRACTION_PER_SHIFT = 0.02
@@ -207,11 +206,9 @@ class ShiftPlanner:
         costs, targets = self._costs, {}
         recent_loads, worst_loads = self._estimate_group_loads()
         budgets_s = _TRANSFER_BUDGET_S * (costs.get_transfer_fractions() < _MAX_TRANSFER_FRACTION)
-        wait_fractions = costs.get_read_wait_fractions()
-        cold_bytes = _COLD_BYTES_PER_SHIFT * (1 - wait_fractions / _MAX_READ_WAIT_FRACTION)
         # A wait for reads ends as the values arrive, so it delays further loans, but is no reason to undo one.
-        loads = self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads) + wait_fractions
-        by_slot = np.stack([*loads, budgets_s, self._get_free_bytes(), cold_bytes])
+        free_bytes = self._get_free_bytes() * (costs.get_read_wait_fractions() < _MAX_READ_WAIT_FRACTION)
+        by_slot = np.stack([self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads), budgets_s, free_bytes])
         for index, (group, loans) in enumerate(self._loans.items()):
             if loans.worker_count == 1 or group in excluded_groups:
                 continue
