@@ -4,3 +4,5 @@
 
 1. On one machine, the chain of waits under a backlog is almost only work that queues at single overloaded workers, for 3 to 7 s each. Is that also true with real steal time and
    a tunnel, or do reads of lent values dominate there? And how does speed vary within a second? A tenth of the largest job answers both, with every epoch traced.
+2. The limit on cold state kept the planner from relieving workers with large values. Without it, what do the reads cost a slow lender, and does the tenth keep up? A model's answer
+   depends on that cost more than on any rule of the planner.
