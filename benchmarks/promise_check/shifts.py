@@ -4,7 +4,6 @@ The random shifts obey the planner's rules, but not its estimates: any key group
 checkpoint.
 """
 
-import math
 import os
 import time
 from pathlib import Path
@@ -33,23 +32,31 @@ def draw_holders(loans, generator):
     return np.select([starts_loan, ends_loan], [borrowers, loans.owners], loans.holders)
 
 
-def add_random_shifts(plan_shift):
+def add_random_shifts(shift_groups):
     generator = np.random.default_rng()
 
-    def plan_random_shift(planner, epoch, may_move_partitions, now_s):
-        may_disturb = planner._context.name not in UNDISTURBED_JOBS and planner.get_prefetch_epoch() < math.inf
+    def shift_groups_randomly(planner, epoch, groups, now_s):
+        may_disturb = planner._context.name not in UNDISTURBED_JOBS
         if is_random := may_disturb and generator.random() < RANDOM_PLAN_PROBABILITY:
-            groups = planner._loans.keys() - (set() if may_move_partitions else planner._source_groups)
             targets = {group: draw_holders(planner._loans[group], generator) for group in groups}
             shift = planner._apply_holders(epoch, targets)
         else:
-            shift = plan_shift(planner, epoch, may_move_partitions, now_s)
+            shift = shift_groups(planner, epoch, groups, now_s)
         if shift and LOG_PATH_VARIABLE in os.environ:
             with open(os.environ[LOG_PATH_VARIABLE], "ab") as log:
                 log.write(msgspec.json.encode(describe_shift(planner, shift, is_random)) + b"\n")
         return shift
 
-    return plan_random_shift
+    return shift_groups_randomly
+
+
+def consider_every_job(update_estimates):
+    """The planner otherwise skips a job without a busy worker."""
+    return lambda planner, now_s: update_estimates(planner, now_s) or planner._context.name not in UNDISTURBED_JOBS
+
+
+def allow_missing_estimates(balance_groups):
+    return lambda planner, groups: balance_groups(planner, groups) if planner._has_estimates else {}
 
 
 def describe_shift(planner, shift, is_random):
@@ -67,7 +74,15 @@ def describe_shift(planner, shift, is_random):
 def install_random_shifts():
     """A preload function."""
     wrap_on_import(
-        {"streamscale.cluster.coordinator.shifting.planner": {"ShiftPlanner.plan_shift": add_random_shifts}},
+        {
+            "streamscale.cluster.coordinator.shifting.planner": {
+                "ShiftPlanner._shift_groups": add_random_shifts,
+                "ShiftPlanner._update_estimates": consider_every_job,
+                "ShiftPlanner._balance_groups": allow_missing_estimates,
+            },
+            # Shallow jobs then have deferred shifts too.
+            "streamscale.cluster.coordinator.shifting.deferral": {"_LEAD_EPOCH_COUNT": lambda _: 1},
+        },
         # The jobs' state is too small for an interim assignment to pay.
         {"streamscale.cluster.coordinator.rescaling.interim": {"MIN_SUBTASK_BYTES": lambda _: 4 << 20}},
     )

@@ -24,7 +24,7 @@ HEARTBEAT_INTERVAL_S = 0.25
 KEEPALIVE_INTERVAL_S = 4.0
 # An agent or controller closes a connection that has been silent for this long, and dials again.
 COORDINATOR_SILENCE_TIMEOUT_S = 10.0
-# The slot index of the events that the agent merges over a job's workers: EpochDone, SourceBacklog and MetricsReport.
+# The slot index of the events that the agent merges over a job's workers: EpochDone, MetricsReport and so on.
 ALL_SLOTS = -1
 # JobSummary.attempt of a job whose log cannot be read. Only the summary's state and reason are valid.
 UNKNOWN_ATTEMPT = -1

@@ -9,11 +9,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+# An agent sends the samples with its next EpochDone, but no later than when one worker has finished this many epochs.
+MAX_UNSENT_EPOCH_COUNT = 3
+
 
 class WorkSample(NamedTuple):
     generation: int
     group_index: int  # in the assignment's placement
     worker_index: int  # see graph/shifts.py
+    epoch: int  # the one that the worker has just finished
     busy_s: float  # wall-clock time, so it includes what the host and other threads took
     record_count: float  # summed over the group's operators
     read_wait_s: float  # idle with input, for borrowed values
@@ -24,7 +28,7 @@ class WorkSample(NamedTuple):
     return_count: float
 
 
-_FORMAT = "IHHfffffff"
+_FORMAT = "IHHQfffffff"
 _PACKER = struct.Struct(f"<{_FORMAT}")
 _DTYPE = np.dtype([(name, f"<{code}") for name, code in zip(WorkSample._fields, _FORMAT, strict=True)])
 

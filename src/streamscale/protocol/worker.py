@@ -142,8 +142,18 @@ class StartEpoch(Message):
     coordinator_time_ms: int = 0  # see Source.set_coordinator_time_ms
     # Directly after a checkpoint epoch. At the switch it precedes the handovers, so its workers are the old ones.
     shift: Shift = {}
+    # Their moves are not in shift. A worker that runs one or sends to one waits for its ShiftDecision.
+    deferred_groups: list[str] = []
     continued_loans: Shift = {}  # at the switch: all loans of the new generation
     spacing_s: float = 0.0  # until the next epoch or poll, if they are far apart. A MetricsReport then follows each.
+
+
+class ShiftDecision(Message):
+    """Completes the shift of an epoch for some of its StartEpoch.deferred_groups. All precede the next switch."""
+
+    epoch: int
+    groups: list[str]
+    shift: Shift = {}
 
 
 class PollSources(Message):
@@ -221,6 +231,7 @@ class FlushSinks(Message):
 WorkerCommand = (
     Deploy
     | StartEpoch
+    | ShiftDecision
     | PollSources
     | Commit
     | FlushSinks
@@ -326,6 +337,12 @@ class SourceBacklog(Message):
 
     worker_count: int = 0  # those whose latest EpochDone read records and left others unread
     max_unread_count: int = 0
+
+
+class WorkSamples(Message):
+    """Sent by an agent whose merged EpochDone is delayed. See work_samples.py."""
+
+    content: bytes
 
 
 class SourcesPolled(Message):
@@ -444,6 +461,7 @@ class Failed(Message):
 WorkerEvent = (
     EpochDone
     | SourceBacklog
+    | WorkSamples
     | SourcesPolled
     | OutputBuffered
     | DeployRequest

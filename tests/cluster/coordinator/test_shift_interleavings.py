@@ -12,6 +12,7 @@ from tests.cluster.coordinator.simulation.faults import run_random_faults
 
 def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
     counts, start_epoch, abort = Counter(), Attempt._start_epoch, Rescale.abort
+    decide_shifts = ShiftPlanner.decide_deferred_shifts
 
     def count_shifts(attempt, now_s):
         start_epoch(attempt, now_s)
@@ -19,12 +20,19 @@ def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
         counts.update([type(attempt.phase).__name__, *start.shift] if start.shift else [])
         counts["continued loans"] += bool(start.continued_loans)
 
+    def count_decisions(planner, *arguments):
+        for recipients, decision in decide_shifts(planner, *arguments):
+            counts.update(f"deferred {group}" for group in decision.shift)
+            counts["decision without a move"] += not arguments[1]
+            yield recipients, decision
+
     def count_aborts(rescale, *arguments):
         counts["abort after an interim assignment"] += bool(rescale._interim_generation)
         abort(rescale, *arguments)
 
     monkeypatch.setattr(Attempt, "_start_epoch", count_shifts)
     monkeypatch.setattr(Rescale, "abort", count_aborts)
+    monkeypatch.setattr(ShiftPlanner, "decide_deferred_shifts", count_decisions)
     for seed in range(1000, 1060):
         print(f"seed {seed}")
         run_random_faults(seed, has_shifts=True)
@@ -35,6 +43,9 @@ def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
         "events",
         "count",
         "continued loans",
+        "deferred events",
+        "deferred count",
+        "decision without a move",
         "abort after an interim assignment",
     }
 

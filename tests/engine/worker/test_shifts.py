@@ -9,6 +9,7 @@ from streamscale import Job
 from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from streamscale.engine.exchange import relay
 from streamscale.engine.state.store import StateStore
+from streamscale.graph.assignment import Slot
 from streamscale.protocol import worker as protocol
 from tests.engine.worker import test_determinism as base
 from tests.engine.worker.test_determinism import EPOCH_COUNT, get_watermark_ms, run_to_end
@@ -38,11 +39,12 @@ class RandomShifts:
         self.start_attempt()
 
     def start_attempt(self):
-        context = SimpleNamespace(record=SimpleNamespace(graph=self.harness.graph))
+        context = SimpleNamespace(record=SimpleNamespace(graph=self.harness.graph), attempt=self.harness.attempt)
         self.planner = ShiftPlanner(context, self.harness.assignment, 0.0)
+        self.planner._log_moves = lambda now_s: None
         self.planner._update_estimates = lambda now_s: True
-        self.planner._balance_groups = lambda excluded_groups: {
-            group: self.draw_holders(loans) for group, loans in self.planner._loans.items()
+        self.planner._balance_groups = lambda groups: {
+            group: self.draw_holders(loans) for group, loans in self.planner._loans.items() if group in groups
         }
 
     def draw_holders(self, loans):
@@ -53,7 +55,20 @@ class RandomShifts:
     def shift(self):
         harness = self.harness
         harness.start_epoch(get_watermark_ms(harness), is_checkpoint=True)
-        harness.start_epoch(get_watermark_ms(harness), shift=self.planner.plan_shift(harness.epoch + 1, True, 0.0))
+        # Most shifts defer groups, which are then decided one by one while the workers run.
+        processed_epoch = harness.epoch if harness.random.random() < 0.3 else -10
+        deferral = self.planner._deferral
+        deferral._finished_epochs[:] = -10
+        shift, deferred_groups = self.planner.plan_shift(harness.epoch + 1, processed_epoch, True, 0.0)
+        harness.start_epoch(get_watermark_ms(harness), shift=shift, deferred_groups=deferred_groups)
+        if deferred_groups and harness.random.random() < 0.3:
+            harness.start_epoch(get_watermark_ms(harness))
+        for index in self.random.permutation(len(deferral._finished_epochs)):
+            harness.run_steps(harness.random.randrange(30))
+            deferral._finished_epochs[index] = harness.epoch
+            for recipients, decision in self.planner.decide_deferred_shifts(-10, True, 0.0):
+                slots = [Slot(node_id, index) for node_id, indexes in recipients.items() for index in indexes]
+                harness._broadcast(decision, slots)
         harness.run_steps(harness.random.randrange(300))
 
     def rescale(self, target):

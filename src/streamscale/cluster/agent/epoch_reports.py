@@ -1,13 +1,15 @@
 """Merges the EpochDone events of one job's workers, so that its coordinator gets one per node and epoch. No I/O."""
 
+from collections import Counter
 from typing import NamedTuple
 
 from streamscale.cluster.report_merging import ReportMerger
-from streamscale.protocol.worker import EpochDone, SourceBacklog, StartEpoch
+from streamscale.protocol.work_samples import MAX_UNSENT_EPOCH_COUNT
+from streamscale.protocol.worker import EpochDone, SourceBacklog, StartEpoch, WorkSamples
 
 
 class OutgoingEvent(NamedTuple):
-    event: EpochDone | SourceBacklog
+    event: EpochDone | SourceBacklog | WorkSamples
     is_urgent: bool  # False if it can wait for the next NodeReport
 
 
@@ -28,6 +30,7 @@ class EpochReportCollector:
         self._sent_backlog = (0, 0)
         self._work_samples = b""  # They go with the next report, which may be of a much earlier epoch.
         self._upload_s = 0.0  # likewise
+        self._sampled_epoch_counts = Counter[int]()  # by slot index, in _work_samples
 
     def expect_reports(self, command: StartEpoch, slot_indexes: list[int]) -> None:
         """slot_indexes must include workers that have exited: the epoch is incomplete without their reports."""
@@ -47,14 +50,22 @@ class EpochReportCollector:
         epoch.reports[slot_index] = report
         self._work_samples += report.work_samples
         self._upload_s = max(self._upload_s, report.upload_s)
+        self._sampled_epoch_counts[slot_index] += bool(report.work_samples)
         events = self._update_backlog(slot_index, report)
         if not epoch.unreported_slot_indexes:
             del self._open[report.attempt, report.epoch]
             merged = epoch.merger.merge_reports(epoch.reports)
-            merged.work_samples, self._work_samples = self._work_samples, b""
             merged.upload_s, self._upload_s = self._upload_s, 0.0
+            merged.work_samples = self._take_samples()
             events.append(OutgoingEvent(merged, is_urgent=True))
+        elif self._sampled_epoch_counts[slot_index] >= MAX_UNSENT_EPOCH_COUNT:
+            events.append(OutgoingEvent(WorkSamples(report.attempt, self._take_samples()), is_urgent=True))
         return events
+
+    def _take_samples(self) -> bytes:
+        content, self._work_samples = self._work_samples, b""
+        self._sampled_epoch_counts.clear()
+        return content
 
     def _update_backlog(self, slot_index: int, report: EpochDone) -> list[OutgoingEvent]:
         if report.unread_count and report.total_records_read:

@@ -162,6 +162,9 @@ class Attempt:
         is_steady = is_steady and not self.epochs.watermarks.is_flushing
         busy_slots = sum(context.measurements.busy_slots.values())
         schedule.update_period(context.record, busy_slots, context.nodes.count_hosted_jobs(), is_steady)
+        decisions = self.shifts.decide_deferred_shifts(self.epochs.processed_epoch, self._allows_shifts(), now_s)
+        for recipients, decision in decisions:
+            context.workers.broadcast_command(recipients, decision)
         while (start_s := self._get_next_start_s()) <= now_s:
             if schedule.can_poll(now_s, self._is_settled()):
                 context.workers.broadcast_command(self._recipients, schedule.start_poll(context.attempt, now_s))
@@ -351,10 +354,13 @@ class Attempt:
             record_limits, self._publications.needs_empty_checkpoint = dict.fromkeys(record_limits, 0), False
         previous_slots, handover_since_epoch = self.slots, 0
         shift: Shift = {}
+        deferred_groups: list[str] = []
         continued_loans: Shift = {}
         follows_checkpoint = self.last_checkpoint_epoch == epoch - 1
         if follows_checkpoint and self._allows_shifts():
-            shift = self.shifts.plan_shift(epoch, not self.epochs.has_discovered_partitions(), now_s)
+            shift, deferred_groups = self.shifts.plan_shift(
+                epoch, self.epochs.processed_epoch, not self.epochs.has_discovered_partitions(), now_s
+            )
         elif isinstance(switch := self.phase, phases.SwitchScheduled) and follows_checkpoint:
             shift, continued_loans = self.shifts.switch_assignment(epoch, switch.assignment, now_s)
             handover_since_epoch, self.phase = switch.handover_since_epoch, phases.Switched()
@@ -380,6 +386,7 @@ class Attempt:
             # now_s is from SteadyClock, which stays ahead of the system clock after a corrected forward step.
             coordinator_time_ms=round(min(now_s, context.get_system_time_s()) * 1000),
             shift=shift,
+            deferred_groups=deferred_groups,
             continued_loans=continued_loans,
             spacing_s=self.long_epochs.spacing_s,
         )

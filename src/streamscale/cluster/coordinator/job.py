@@ -281,6 +281,8 @@ class JobMachine:
                     self.state.prefetch.record_setup_progress(now_s)
             case protocol.SourceBacklog() as backlog, WithAttempt(attempt=attempt):
                 attempt.handle_backlog(slot.node_id, backlog)
+            case protocol.WorkSamples() as samples, WithAttempt(attempt=attempt):
+                attempt.shifts.add_samples(samples.content)
             case protocol.SourcesPolled() as polled, WithAttempt(attempt=attempt):
                 attempt.handle_sources_polled(polled, now_s)
             case protocol.OutputBuffered(is_buffered=True), WithAttempt(attempt=attempt):

@@ -16,6 +16,7 @@ from streamscale.engine.publishing.publisher import Publisher
 from streamscale.engine.publishing.publisher_group import PublisherGroup
 from streamscale.engine.sources.operator import SourceReader
 from streamscale.engine.worker.cycle_collection import defer_cycle_collection, resume_cycle_collection
+from streamscale.engine.worker.deferred_epochs import DeferredEpochs
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.executor import Executor
 from streamscale.engine.worker.in_band_state import InBandState
@@ -51,6 +52,7 @@ from streamscale.protocol.worker import (
     PartPublished,
     Prefetch,
     Published,
+    ShiftDecision,
     StartEpoch,
 )
 
@@ -80,7 +82,8 @@ class Attempt:
         self._committed_generation = deploy.assignment.generation
         self._next_generation: NextGeneration | None = None
         self._partitions = {source: list(deploy.partitions.get(source, ())) for source in graph.sources}
-        self._shifted_plan: WorkerPlan  # of the latest epoch
+        self._shifted_plan: WorkerPlan  # of the latest epoch that has its tasks
+        self._deferred_epochs = DeferredEpochs()
         self._activate_plan(WorkerPlan(job, graph, environment.slot, deploy.assignment, dict(deploy.addresses)))
         environment.open_links(self.plan.get_peer_addresses(), 0.0)
         environment.setups.start_setups(self.plan.operators)
@@ -151,8 +154,7 @@ class Attempt:
             if (names := command.new_partitions.get(source)) and names != self._partitions[source][-len(names) :]:
                 reader.add_partitions(names, old_plan.get_owned_key_groups(index), command.epoch)
                 self._partitions[source] += names
-        self._shifted_plan = shifted_plan = old_plan.apply_shift(command.shift)
-        if command.generation != old_plan.assignment.generation:
+        if is_switch := command.generation != old_plan.assignment.generation:
             assert self._next_generation is not None and self._next_generation.generation == command.generation
             self._next_generation.plan_source_handovers(self.plan, self._partitions)
             self._activate_plan(self._next_generation.plan)
@@ -183,18 +185,21 @@ class Attempt:
         if command.reports_loads:
             self.meter.end_load_interval(self.readers)
         self._epoch_started_at_s = now_s
-        if shifted_plan is not old_plan:
-            self._shifter.queue_tasks(old_plan, shifted_plan, epoch)
+        if not is_switch:
+            self._deferred_epochs.add_epoch(epoch)
+            self._queue_decided_epochs()
+            return
+        self._shifter.queue_tasks(old_plan, old_plan.apply_shift(command.shift), epoch)
         for index, handover in handovers.items():
             if handover.moved:
                 self.tasks.add_task(SendHandoverTask(index, epoch, handover.moved))
             if handover.old_owner_count:
                 self.tasks.add_task(AcceptHandoverTask(index, epoch, handover.added, handover.old_owner_count))
-        for index in self.plan.operators:
-            if self.plan.operators[index].proposal_edges:
-                self.tasks.add_task(ProposeCutTask(index, epoch))
-                self.tasks.add_task(ConfirmCutTask(index, epoch))
-            self.tasks.add_task(ProcessTask(index, epoch))
+        self._queue_processing(epoch)
+
+    def apply_decision(self, decision: ShiftDecision) -> None:
+        self._deferred_epochs.add_decision(decision)
+        self._queue_decided_epochs()
 
     def poll_sources(self) -> bool:
         """Return whether the next epoch would find anything to do."""
@@ -305,6 +310,20 @@ class Attempt:
         self._sampler: WorkSampler = WorkSampler(plan)
         self.meter: Meter = Meter(plan, self._environment.graph.key_group_count)
         self._update_context(plan)
+
+    def _queue_decided_epochs(self) -> None:
+        for epoch, shift in self._deferred_epochs.take_decided_epochs():
+            old_plan = self._shifted_plan
+            self._shifted_plan = epoch.plan = old_plan.apply_shift(shift)
+            self._shifter.queue_tasks(old_plan, epoch.plan, epoch)
+            self._queue_processing(epoch)
+
+    def _queue_processing(self, epoch: Epoch) -> None:
+        for index, operator in epoch.plan.operators.items():
+            if operator.proposal_edges:
+                self.tasks.add_task(ProposeCutTask(index, epoch))
+                self.tasks.add_task(ConfirmCutTask(index, epoch))
+            self.tasks.add_task(ProcessTask(index, epoch))
 
     def _update_context(self, plan: WorkerPlan) -> None:
         graph, context = self._environment.graph, get_context()

@@ -219,7 +219,7 @@ class Executor:
             )
             epoch.done.loads = loads if epoch.command.reports_loads else self._size_changes.select_changes(loads)
             self._size_changes.record_report(epoch.done.loads)
-        epoch.done.work_samples = epoch.sampler.take_samples()
+        epoch.done.work_samples = epoch.sampler.take_samples(epoch.command.epoch)
         self._uploader.finish_epoch(epoch.done)
 
     def _create_step(self, index: int, epoch: Epoch) -> OperatorStep:

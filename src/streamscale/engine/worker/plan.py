@@ -131,6 +131,11 @@ class WorkerPlan:
             plan.operators[index] = replace(operator, outputs=outputs, owned=owned)
         return plan
 
+    def list_routed_groups(self) -> set[str]:
+        """Return the groups that this worker runs or sends records to."""
+        operators = self.operators.values()
+        return {each.group for each in operators} | {edge.group for each in operators for edge in each.outputs}
+
     def get_worker_index(self, group: str) -> int:
         return self._workers[group][self._slot]
 

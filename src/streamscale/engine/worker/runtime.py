@@ -34,6 +34,7 @@ from streamscale.protocol.worker import (
     Printed,
     Progress,
     SetVariables,
+    ShiftDecision,
     SourcesPolled,
     Stalled,
     StartEpoch,
@@ -112,6 +113,8 @@ class WorkerRuntime:
                 attempt.start_epoch(message)
                 self._expect_report(message.spacing_s)
                 self._bases.add_generation(attempt.number, attempt.plan.assignment, attempt.plan.addresses)
+            case ShiftDecision():
+                attempt.apply_decision(message)
             case PollSources():
                 self._environment.emit(SourcesPolled(attempt.number, message.poll_number, attempt.poll_sources()))
                 self._expect_report(message.spacing_s)

@@ -34,7 +34,7 @@ class Shifter:
 
     def queue_tasks(self, old_plan: WorkerPlan, new_plan: WorkerPlan, epoch: Epoch) -> None:
         """The plans have the same assignment."""
-        for task in self._plan_tasks(old_plan, new_plan, epoch):
+        for task in self._plan_tasks(old_plan, new_plan, epoch) if new_plan is not old_plan else ():
             self._tasks.add_task(task)
 
     def send_transfers(self, task: SendTransfersTask) -> None:

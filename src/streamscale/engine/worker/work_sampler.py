@@ -33,9 +33,10 @@ class WorkSampler:
     def add_transfers(self, group: str, loan_s: float, loan_count: int, return_s: float, return_count: int) -> None:
         self._add_values(group, 0, 0, 0, loan_s, loan_count, return_s, return_count)
 
-    def take_samples(self) -> bytes:
+    def take_samples(self, epoch: int) -> bytes:
         sums, self._sums = self._sums, {}
-        return b"".join([encode_sample(WorkSample(*self._identities[group], *each)) for group, each in sums.items()])
+        samples = [WorkSample(*self._identities[group], epoch, *each) for group, each in sums.items()]
+        return b"".join(map(encode_sample, samples))
 
     def _add_values(self, group: str, *values: float) -> None:
         if group in self._identities:

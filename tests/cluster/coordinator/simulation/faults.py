@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.cluster.coordinator.core import INTERNAL_ERROR
 from streamscale.cluster.coordinator.rescaling import interim
+from streamscale.cluster.coordinator.shifting import deferral
 from streamscale.cluster.records import ProgramRef, get_bounds
 from streamscale.graph.assignment import Slot
 from tests.cluster.coordinator.simulation.cluster import NODE_IDS, SimulatedCluster
@@ -121,6 +122,8 @@ def run_random_faults(seed, has_shifts=False):
     with (
         mock.patch.object(ShardObjects, "snapshot_interval", 3),
         mock.patch.object(interim, "MIN_SUBTASK_BYTES", 0 if has_shifts else interim.MIN_SUBTASK_BYTES),
+        # The job is too shallow for the usual lead.
+        mock.patch.object(deferral, "_LEAD_EPOCH_COUNT", [3, 1, 1][seed % 3]),
     ):
         run = RandomRun(seed)
         if has_shifts:

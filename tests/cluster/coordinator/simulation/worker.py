@@ -84,7 +84,13 @@ class ModelWorker:
             return
         match command:
             case protocol.StartEpoch():
-                self._start_epoch(command)
+                self._deferred[command.epoch] = command
+                self._start_decided_epochs()
+            case protocol.ShiftDecision() if start := self._deferred.get(command.epoch):
+                groups = [group for group in start.deferred_groups if group not in command.groups]
+                shift = start.shift | command.shift
+                self._deferred[command.epoch] = msgspec.structs.replace(start, deferred_groups=groups, shift=shift)
+                self._start_decided_epochs()
             case protocol.PollSources():
                 self._emit(protocol.SourcesPolled(self.attempt, command.poll_number, self._has_new_input()))
             case protocol.Commit():
@@ -120,6 +126,18 @@ class ModelWorker:
             return
         while self._parts and self._parts[0].info.epoch <= self._publish_epoch:
             self._publish_part(self._parts.popleft())
+
+    def _start_decided_epochs(self):
+        placement = self._assignment.placement
+        routed = {"events", "count"} if self._slot in placement.get("events", ()) else {"count"}
+        for start in list(self._deferred.values()):
+            if not routed.isdisjoint(start.deferred_groups):
+                generations = {each.generation for each in self._deferred.values()}
+                assert generations == {self._assignment.generation}, "a switch precedes a decision"
+                return
+            del self._deferred[start.epoch]
+            shift = {group: moves for group, moves in start.shift.items() if group in routed}
+            self._start_epoch(msgspec.structs.replace(start, shift=shift))
 
     def _has_new_input(self):
         self._data.poll_count += 1
@@ -204,7 +222,7 @@ class ModelWorker:
         self._next_assignment, self._prefetched = None, defaultdict(list)
         self._shifted_epochs, self._committed_epoch, self._started_checkpoint_epoch = {}, deploy.epoch, None
         self._reset_holders()
-        self._epochs, self._output = deque(), []
+        self._epochs, self._deferred, self._output = deque(), {}, []
         self._parts, self._publish_epoch = deque(deploy.unpublished), 0
 
     def _start_epoch(self, start):
@@ -318,7 +336,7 @@ class ModelWorker:
         for group_index, (group, slots) in enumerate(placement.items()):
             if self._slot in slots:
                 count = partition_count if group == "events" else key_group_count
-                identity = start.generation, group_index, index_workers(slots)[self._slot]
+                identity = start.generation, group_index, index_workers(slots)[self._slot], start.epoch
                 yield encode_sample(WorkSample(*identity, count * work_s, count, 0, 0, 0, 0, 0))
 
     def _publish_part(self, part):

@@ -29,6 +29,8 @@ _CATCH_UP_INTERVAL_PER_WORKER_S = 0.00016
 _TARGET_PIPELINE_LATENCY_S = 0.5
 # In epoch lengths. Epochs that queue at the sources delay the news of a backlog's end.
 _EARLY_EPOCH_SPACING = 0.75
+# How long a stage can stall before the stages above it run out of epochs.
+_STALL_ALLOWANCE_S = 1.0
 # Epochs are lengthened until their fixed cost is at most this fraction of their length.
 _MAX_FIXED_COST_FRACTION = 0.3
 # The work that an epoch may hold, relative to the epoch length of a fully utilized job.
@@ -81,8 +83,6 @@ class _Parameters(NamedTuple):
     # Whether epochs are sized for the median node. Some node always stalls or is slow, and shrinking epochs for it
     # leaves mostly their fixed cost. A straggler shrinks the window instead. See journal/straggler-pacing.md.
     ignores_stragglers: bool
-    # How long a stage can stall before the stages above it run out of epochs.
-    stall_allowance_s: float
 
 
 _NARROW = _Parameters(
@@ -95,7 +95,6 @@ _NARROW = _Parameters(
     has_even_checkpoints=False,
     has_proportional_limits=False,
     ignores_stragglers=False,
-    stall_allowance_s=1.0,
 )
 # Two stages between many workers. With fewer epochs in flight, each waits for the slowest.
 # See journal/bugs/source-run-ahead.md.
@@ -111,7 +110,6 @@ _WIDE = _Parameters(
     has_even_checkpoints=True,
     has_proportional_limits=True,
     ignores_stragglers=True,
-    stall_allowance_s=2.0,
 )
 
 
@@ -190,7 +188,7 @@ class EpochPacer:
     def max_work_s(self) -> float:
         """For StartEpoch."""
         planned_s = self._get_max_epoch_count() * self._get_work_length_s()
-        return self.bounds.overrun_factor * max(self._parameters.stall_allowance_s, planned_s)
+        return self.bounds.overrun_factor * max(_STALL_ALLOWANCE_S, planned_s)
 
     @property
     def is_backlogged(self) -> bool:
@@ -329,7 +327,7 @@ class EpochPacer:
 
     def _get_max_epoch_count(self) -> int:
         transit_count = math.ceil(self._parameters.window_epochs_per_stage * self._depth)
-        return transit_count + math.ceil(self._parameters.stall_allowance_s / self.epoch_length_s)
+        return transit_count + math.ceil(_STALL_ALLOWANCE_S / self.epoch_length_s)
 
     def _get_work_length_s(self, *other_costs: OriginCost) -> float:
         """Return the epoch length of the job if it is fully utilized."""

@@ -4,7 +4,7 @@ Loans are not logged. A segment names its key groups, whoever wrote it, and a ne
 """
 
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Collection, Iterator
 
 import numpy as np
 
@@ -16,16 +16,17 @@ from streamscale.cluster.coordinator.shifting.balance import (
     GroupLoans,
     WorkerLimits,
     compute_level,
-    get_overload_threshold,
 )
 from streamscale.cluster.coordinator.shifting.costs import Floats, WorkerCosts
+from streamscale.cluster.coordinator.shifting.deferral import ShiftDeferral
+from streamscale.cluster.coordinator.workers import Recipients
 from streamscale.graph.assignment import Assignment
 from streamscale.graph.shifts import Holders, Shift, describe_moves, get_owning_workers, index_workers
+from streamscale.protocol.worker import ShiftDecision
 
-# A worker with this load falls behind, so the shift that relieves it gets an early checkpoint.
-_URGENT_LOAD = 0.95
-_MIN_SHIFT_INTERVAL_S = 0.45
-_MIN_UPDATE_INTERVAL_S = 0.1
+# The checkpoint interval, for the second time after a shift.
+_MIN_SHIFT_INTERVAL_S, _SHIFT_SERIES_S = 0.45, 5.0
+_MIN_UPDATE_INTERVAL_S = 0.08
 # A worker's time for the transfers of one shift, which delay its epoch, and the most that they may take on average.
 _TRANSFER_BUDGET_S = 0.1
 _MAX_TRANSFER_FRACTION = 0.15
@@ -45,17 +46,19 @@ _NO_WORKER = np.iinfo(np.uint16).max
 
 class ShiftPlanner:
     def __init__(self, context: JobContext, assignment: Assignment, now_s: float) -> None:
-        self.last_epoch = 0  # that began with a shift
-        self.last_source_epoch = 0  # that began with a shift of partitions
+        self.last_epoch = 0  # the latest that began with a shift
+        self.last_source_epoch = 0  # likewise of partitions, or that may still do so
         self._context = context
         self._source_groups = {context.record.graph.group_names[name] for name in context.record.graph.sources}
         self._unlogged_move_count, self._log_due_s = 0, now_s
         self._rescale_target: Assignment | None = None
         self._rescale_epoch = 0
+        self._shifted_at_s = -math.inf
         self._adopt_assignment(assignment, now_s)
 
     def add_samples(self, content: bytes) -> None:
         self._costs.add_samples(content)
+        self._deferral.add_samples(content)
 
     def expire_fractions(self) -> None:
         """The job has measured its key groups again."""
@@ -65,28 +68,40 @@ class ShiftPlanner:
         return sum([len(loans.lent_key_groups) for loans in self._loans.values()])
 
     def needs_checkpoint(self, last_checkpoint_s: float, now_s: float) -> bool:
-        """Return whether a worker falls behind, and others of its group could relieve it."""
-        is_early = now_s < last_checkpoint_s + _MIN_SHIFT_INTERVAL_S
-        if is_early or not (self._update_estimates(now_s) and self._is_shift_useful):
-            return False
-        levels = self._compute_levels(self._estimate_group_loads()[0])
-        return any(load > max(_URGENT_LOAD, get_overload_threshold(level)) for level, load in levels)
+        """Shifts come in series, and each can follow only a checkpoint that started before its cause was known."""
+        return last_checkpoint_s + _MIN_SHIFT_INTERVAL_S <= now_s < self._shifted_at_s + _SHIFT_SERIES_S
 
-    def plan_shift(self, epoch: int, may_move_partitions: bool, now_s: float) -> Shift:
-        """epoch must directly follow a checkpoint. The result is applied."""
-        excluded_groups = () if may_move_partitions else self._source_groups
-        targets = self._recall_excluded_loans(epoch)
-        if not targets and self._update_estimates(now_s):
-            targets = self._balance_groups(excluded_groups)
-            # An overload that nothing can relieve, such as a hot key, must not keep shortening the interval.
-            self._is_shift_useful = bool(targets)
-        else:
-            self._is_shift_useful = True
-        shift = self._apply_holders(epoch, targets)
-        self._unlogged_move_count += sum([len(moves.key_groups) // 2 for moves in shift.values()])
-        if self._unlogged_move_count and now_s >= self._log_due_s and self._has_estimates:
-            self._log_moves(now_s)
-        return shift
+    def plan_shift(
+        self, epoch: int, processed_epoch: int, may_move_partitions: bool, now_s: float
+    ) -> tuple[Shift, list[str]]:
+        """Return the shift, which is applied, and the deferred groups. Call decide_deferred_shifts first.
+
+        epoch must directly follow a checkpoint.
+        """
+        if targets := self._recall_excluded_loans(epoch):
+            return self._apply_holders(epoch, targets), []
+        if not self._update_estimates(now_s):
+            return {}, []
+        groups = [
+            group
+            for group, loans in self._loans.items()
+            if loans.worker_count > 1 and (may_move_partitions or group not in self._source_groups)
+        ]
+        deferred_groups = self._deferral.defer_groups(epoch, groups, processed_epoch)
+        if not self._source_groups.isdisjoint(deferred_groups):
+            self.last_source_epoch = epoch
+        return self._shift_groups(epoch, set(groups).difference(deferred_groups), now_s), deferred_groups
+
+    def decide_deferred_shifts(
+        self, processed_epoch: int, may_shift: bool, now_s: float
+    ) -> Iterator[tuple[Recipients, ShiftDecision]]:
+        """Unless may_shift, or before the recall for a rescale, all of them end without a move."""
+        if not self._deferral:
+            return
+        may_shift = may_shift and self.get_prefetch_epoch() < math.inf
+        for epoch, groups in self._deferral.take_due_groups(processed_epoch if may_shift else math.inf).items():
+            shift = self._shift_groups(epoch, groups, now_s) if may_shift and self._update_estimates(now_s) else {}
+            yield self._deferral.get_recipients(groups), ShiftDecision(self._context.attempt, epoch, groups, shift)
 
     def prepare_rescale(self, target: Assignment) -> None:
         """Keep each key group from the worker that will prefetch it, whose store can have only one copy."""
@@ -100,7 +115,7 @@ class ShiftPlanner:
 
     def get_prefetch_epoch(self) -> float:
         """Return the epoch that must be committed before a prefetch may replace the copies of earlier loans."""
-        has_excluded_loans = any(
+        has_excluded_loans = self._rescale_target is not None and any(
             len(each.lent_key_groups) and each.get_excluded_loans().any() for each in self._loans.values()
         )
         return math.inf if has_excluded_loans else self._rescale_epoch
@@ -133,6 +148,7 @@ class ShiftPlanner:
     def _adopt_assignment(self, assignment: Assignment, now_s: float) -> None:
         self._assignment = assignment
         self._costs = WorkerCosts(assignment, now_s)
+        self._deferral = ShiftDeferral(self._context.record.graph, assignment)
         self._loans = {
             group: GroupLoans(get_owning_workers(assignment, group), len(set(slots)))
             for group, slots in assignment.placement.items()
@@ -140,7 +156,14 @@ class ShiftPlanner:
         self._has_empty_worker = any(loans.is_empty.any() for loans in self._loans.values())
         self._updated_at_s = now_s - _MIN_UPDATE_INTERVAL_S
         self._has_estimates = self._has_current_fractions = False
-        self._is_shift_useful = True
+
+    def _shift_groups(self, epoch: int, groups: Collection[str], now_s: float) -> Shift:
+        if shift := self._apply_holders(epoch, self._balance_groups(groups) if groups else {}):
+            self._shifted_at_s = now_s
+            self._unlogged_move_count += sum([len(moves.key_groups) // 2 for moves in shift.values()])
+            if now_s >= self._log_due_s:
+                self._log_moves(now_s)
+        return shift
 
     def _log_moves(self, now_s: float) -> None:
         costs, loads = self._costs, self._sum_by_slot(self._costs.estimate_group_loads()[0])
@@ -170,7 +193,6 @@ class ShiftPlanner:
             0.5 if self._context.pacer.is_backlogged else 1
         )
         if not (is_busy or self._has_empty_worker or self.count_lent_key_groups()):
-            self._is_shift_useful = True
             return False
         if not self._has_current_fractions:
             self._has_current_fractions, context = True, self._context
@@ -187,22 +209,21 @@ class ShiftPlanner:
         recent_loads, worst_loads = self._costs.estimate_group_loads()
         if not self._context.pacer.is_backlogged:
             return recent_loads, worst_loads
-        factor = 1 / min(1.0, max(level for level, _ in self._compute_levels(recent_loads)))
+        factor = 1 / min(1.0, max(self._compute_levels(recent_loads)))
         return recent_loads * factor, worst_loads * factor
 
-    def _compute_levels(self, group_loads: Floats) -> Iterator[tuple[float, float]]:
-        """Yield each group's level, and the highest load of its workers."""
+    def _compute_levels(self, group_loads: Floats) -> Iterator[float]:
         slot_loads = self._sum_by_slot(group_loads)
         for index, loans in enumerate(self._loans.values()):
             members = self._costs.get_members(index)
             loads = slot_loads[self._costs.member_slots[members]]
-            yield compute_level(loans, group_loads[members], loads, ~loans.is_empty), float(loads.max())
+            yield compute_level(loans, group_loads[members], loads, ~loans.is_empty)
 
     def _sum_by_slot(self, group_loads: Floats) -> Floats:
         shares = np.concatenate([loans.shares for loans in self._loans.values()])
         return np.bincount(self._costs.member_slots, group_loads * shares).astype(np.float64)
 
-    def _balance_groups(self, excluded_groups: Container[str]) -> dict[str, Holders]:
+    def _balance_groups(self, groups: Collection[str]) -> dict[str, Holders]:
         costs, targets = self._costs, {}
         recent_loads, worst_loads = self._estimate_group_loads()
         budgets_s = _TRANSFER_BUDGET_S * (costs.get_transfer_fractions() < _MAX_TRANSFER_FRACTION)
@@ -210,7 +231,7 @@ class ShiftPlanner:
         free_bytes = self._get_free_bytes() * (costs.get_read_wait_fractions() < _MAX_READ_WAIT_FRACTION)
         by_slot = np.stack([self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads), budgets_s, free_bytes])
         for index, (group, loans) in enumerate(self._loans.items()):
-            if loans.worker_count == 1 or group in excluded_groups:
+            if group not in groups:
                 continue
             members = costs.get_members(index)
             limits = by_slot[:, costs.member_slots[members]].copy(order="C")
@@ -252,10 +273,10 @@ class ShiftPlanner:
         for group, holders in targets.items():
             loans = self._loans[group]
             if (moves := describe_moves(loans.holders, holders)).key_groups:
-                shift[group], loans.holders, self.last_epoch = moves, holders, epoch
+                shift[group], loans.holders, self.last_epoch = moves, holders, max(epoch, self.last_epoch)
                 loans.lent_at_s[np.frombuffer(moves.key_groups, "<u2")] = self._updated_at_s
                 loans.update_shares()
                 loans.last_borrowers[loans.lent_key_groups] = holders[loans.lent_key_groups]
         if not self._source_groups.isdisjoint(shift):
-            self.last_source_epoch = epoch
+            self.last_source_epoch = max(epoch, self.last_source_epoch)
         return shift
