@@ -22,7 +22,7 @@ _MIN_OBSERVED_S = 1.0
 _PRIOR_WEIGHT = 0.03
 # A slow host is also an erratic one. Its cost counts as this many standard deviations higher, which the many steady
 # workers of its group hardly notice. Only the deviation beyond the group's median counts.
-_DEVIATION_WEIGHT = 0.7
+_DEVIATION_WEIGHT = 0.5
 
 
 class WorkerCosts:
