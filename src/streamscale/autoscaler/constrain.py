@@ -1,11 +1,14 @@
 """The last step of every policy: applies bounds, state fit, the user's controls and slot limits, and reserves slots."""
 
+from typing import get_args
+
 from msgspec.structs import replace
 
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import (
     Constraint,
     Decision,
+    GrantReason,
     GroupDecision,
     Parallelism,
     RefusalReason,
@@ -16,10 +19,13 @@ from streamscale.autoscaler.size import JobSize
 from streamscale.graph.fitting import DISK_OVERLOAD_LIMIT, count_subtasks_for_state, iterate_bottleneck_first
 
 SLOT_TOLERANCE = 1e-9  # keeps a sum of scaled reservations within its limit despite rounding
+MIN_GRANTED_SHARE = 0.25  # of a slot, for another subtask. Below it, the subtask would use other jobs' slots
 KEPT_BUSY_FRACTION = 0.5  # of a group's other subtasks, above which it keeps one in a shared slot
 REFUSAL_DESCRIPTIONS = {
     "state_fit": "The state would not fit on fewer subtasks.",
     "slot_quota": "The job needs more slots than its quota.",
+    "team_quota": "The job needs more slots than its team's quota leaves.",
+    "priority": "The job needs more slots than jobs of a higher priority leave.",
     "cluster_capacity": "The job needs more slots than the cluster has free.",
 }
 
@@ -96,16 +102,15 @@ def reserve_slots(size: JobSize, proposal: Proposal, current: Parallelism, previ
 def limit_decision(
     config: JobConfig, size: JobSize, decision: Decision, current: Parallelism, slot_limit: float
 ) -> Decision:
-    """Reduce decision to the job's quota and to slot_limit, and report what is refused or deferred."""
+    """Reduce decision to the job's quota, to its grant and to slot_limit, and report what is refused or deferred."""
     groups, quota = decision.groups, config.settings.slot_quota
     constraints = [group.constraint for group in groups.values()]
     refusal: RefusalReason | None = "state_fit" if "state_fit" in constraints else None
     if quota is not None and _count_slots(groups) > quota:
-        # The quota takes no subtasks away as long as the current ones fit.
-        is_within = sum(min(current[name], group.reserved_slots) for name, group in groups.items()) <= quota
-        smallest = {name: max(group.capacity.minimum, group.state_parallelism) for name, group in size.groups.items()}
-        refusal = "slot_quota"
-        groups = _fit_slots(config, groups, current, current if is_within else smallest, quota, refusal)
+        groups, refusal = _fit_quota(config, size, groups, current, quota, "slot_quota"), "slot_quota"
+    if (grant := config.environment.slot_grant) and _count_slots(groups) > grant.slots:
+        decision = replace(decision, requested_groups=groups)
+        groups, refusal = _fit_quota(config, size, groups, current, grant.slots, grant.reason), grant.reason
     if _count_slots(groups) > slot_limit:
         refusal = "cluster_capacity"
         groups = _fit_slots(config, groups, current, current, slot_limit, refusal)
@@ -149,6 +154,15 @@ def _needs_shared_slot(groups: Groups, granted: Parallelism, name: str, slot_lim
     return is_needed and sum([min(granted[key], each.load_slots) for key, each in groups.items()]) < slot_limit
 
 
+def _fit_quota(
+    config: JobConfig, size: JobSize, groups: Groups, current: Parallelism, quota: float, reason: RefusalReason
+) -> Groups:
+    """A quota takes no subtasks away as long as the current ones fit."""
+    is_within = sum(min(current[name], group.reserved_slots) for name, group in groups.items()) <= quota
+    smallest = {name: max(group.capacity.minimum, group.state_parallelism) for name, group in size.groups.items()}
+    return _fit_slots(config, groups, current, current if is_within else smallest, quota, reason)
+
+
 def _fit_slots(
     config: JobConfig,
     groups: Groups,
@@ -162,11 +176,12 @@ def _fit_slots(
     granted = {name: min(minimums[name], count) for name, count in requested.items()}
     total_slots = sum(min(granted[name], group.reserved_slots) for name, group in groups.items())
     loads = {name: group.load_slots for name, group in groups.items()}
+    load_limit = slot_limit - MIN_GRANTED_SHARE * (reason in get_args(GrantReason))
     for name in iterate_bottleneck_first(dict(granted), requested, loads):
         # A whole slot, so that the result still fits after the load has grown.
         added_slots = 1.0 if groups[name].reserved_slots > granted[name] else 0.0
         if total_slots + added_slots > slot_limit and not (
-            config.environment.can_share_slots and _needs_shared_slot(groups, granted, name, slot_limit, current[name])
+            config.environment.can_share_slots and _needs_shared_slot(groups, granted, name, load_limit, current[name])
         ):
             continue
         total_slots += added_slots

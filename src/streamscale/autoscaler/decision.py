@@ -19,7 +19,8 @@ Parallelism = dict[str, int]
 
 Action = Literal["hold", "rescale", "recommend", "defer", "refuse"]
 DeferralReason = Literal["incomplete_metrics", "stale_metrics", "no_scale_down_period"]
-RefusalReason = Literal["state_fit", "slot_quota", "cluster_capacity"]
+GrantReason = Literal["team_quota", "priority"]
+RefusalReason = Literal["state_fit", "slot_quota", "team_quota", "priority", "cluster_capacity"]
 IncidentKind = Literal["spike", "outage", "stall"]
 # What determines a recommended parallelism.
 Constraint = Literal[
@@ -39,13 +40,22 @@ Constraint = Literal[
     "external_limit",
     "state_fit",
     "slot_quota",
+    "team_quota",
+    "priority",
     "cluster_capacity",
     "no_scale_down_period",
     "missing_metrics",
     "policy",
 ]
 _SERIAL_CONSTRAINTS = ("hot_key", "partition_backlog", "external_limit")
-_BOUND_CONSTRAINTS = ("max_parallelism", "partition_count", "slot_quota")
+_BOUND_CONSTRAINTS = ("max_parallelism", "partition_count", "slot_quota", "team_quota", "priority")
+
+
+class SlotGrant(msgspec.Struct, frozen=True):
+    """What other jobs leave to a job. It limits the job as its own slot_quota does."""
+
+    slots: float
+    reason: GrantReason
 
 
 class Environment(msgspec.Struct, frozen=True):
@@ -63,6 +73,7 @@ class Environment(msgspec.Struct, frozen=True):
     has_partial_edges: bool = False  # an edge can carry a part or a multiple of its upstream operator's output
     can_share_slots: bool = True  # otherwise each subtask holds a whole slot, whatever its load
     can_rebalance: bool = True  # key groups can be reassigned by load
+    slot_grant: SlotGrant | None = None
 
 
 class Headroom(msgspec.Struct, frozen=True):
@@ -148,6 +159,7 @@ class Decision(msgspec.Struct, frozen=True):
     is_catching_up: bool = False  # a backlog is draining, which the pause of an optional migration would prolong
     headroom: Headroom = Headroom()
     spike: Spike | None = None  # for the spare pool
+    requested_groups: dict[str, GroupDecision] | None = None  # groups before Environment.slot_grant reduced them
 
     @property
     def is_limited(self) -> bool:

@@ -21,6 +21,8 @@ _LIMITS = (
     "hot_key",
     "external_limit",
     "slot_quota",
+    "team_quota",
+    "priority",
     "cluster_capacity",
 )
 
