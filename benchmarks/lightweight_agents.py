@@ -31,6 +31,7 @@ from streamscale.protocol import worker as protocol
 from streamscale.protocol.deploy_bases import DeployBases
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.factory import open_store
+from streamscale.versions import PROTOCOL_VERSION
 
 GRAPH = JobGraph(
     (
@@ -198,7 +199,8 @@ async def run_agent(fleet, node_id, credentials, metadata, store):
         listener = await serve_release_requests(credentials, "127.0.0.1", node_id, node.set_released)
         links = CoordinatorLinks(credentials, lambda: AgentHello(node_id, node.get_status()), node.handle_command)
         tasks.create_task(links.run(metadata))
-        tasks.create_task(keep_registered(metadata, NodeRecord(node_id, listener.address, fleet.capacity)))
+        record = NodeRecord(node_id, listener.address, fleet.capacity, protocol_version=PROTOCOL_VERSION)
+        tasks.create_task(keep_registered(metadata, record))
         while True:
             for worker in node.list_workers():
                 if not worker.process.has_long_epochs:

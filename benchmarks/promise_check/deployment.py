@@ -12,6 +12,7 @@ from benchmarks.store_brownout import BrownoutProxy
 from streamscale.cluster.config import NodeSize
 from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
+from tests.support.builds import create_next_build
 from tests.support.kafka.cluster import KafkaCluster
 from tests.support.kafka.installation import install_kafka
 from tests.support.services import MinioServer, PostgresServer, run_sql
@@ -32,6 +33,7 @@ class Deployment:
     output_directory: Path
     kafka: KafkaCluster | None = None
     store_proxy: BrownoutProxy | None = None  # between the roles and MinIO
+    next_build: Path | None = None
 
 
 class RoutedCluster(LocalCluster):
@@ -87,6 +89,17 @@ def start_deployment(directory):
             time_scale=600,
         )
         cluster = stack.enter_context(RoutedCluster(directory / "cluster", options))
+        # The cluster version stays, because the checker reads only this build's formats.
+        next_build = create_next_build(directory, confirmation_delay_s=86400)
         yield Deployment(
-            cluster, etcd, minio, postgres, dsn, directory / "input", directory / "output", kafka, store_proxy
+            cluster,
+            etcd,
+            minio,
+            postgres,
+            dsn,
+            directory / "input",
+            directory / "output",
+            kafka,
+            store_proxy,
+            next_build,
         )

@@ -26,6 +26,7 @@ FAULT_KINDS = [
     ("node", 21, ("slow", "full-disk", "corrupt-files")),
     ("node", 12, ("terminate", "stalled-disk", "flap")),
     ("coordinator", 4, ("terminate",)),
+    *((role, 3, ("upgrade",)) for role in ("node", "coordinator", "controller")),
     ("zone", 3, ("pause", "kill")),
     ("minio", 2, ("brownout",)),
     ("coordinator", 18, PROCESS_ACTIONS),

@@ -18,7 +18,9 @@ from benchmarks.promise_check.disks import corrupt_files, fill_disk, freeze_disk
 from benchmarks.promise_check.network import DRAIN_TIMEOUT_S, SERVICE_ADDRESS, drop_packets, get_address
 from benchmarks.promise_check.workload import INITIAL_PARTITION_COUNT
 from streamscale.cluster.metadata.local_etcd import MEMBER_COUNT
+from streamscale.cluster.processes import RoleProcess
 from streamscale.scenario.bench.fault_operations import get_member_operations, get_process_operations
+from tests.support.builds import select_build
 
 SLOW_SPEED_RANGE = (0.1, 0.6)
 LOAN_TIMEOUT_S, INTERIM_TIMEOUT_S = 3, 8
@@ -143,6 +145,11 @@ class TargetCatalog:
             return create_context_target(process.name, apply_fault(process.data_directory))
         if action == "terminate":
             _, restart_process = get_process_operations(self._cluster, process)["kill"]
+            return create_context_target(process.name, terminate_process(process, restart_process))
+        if action == "upgrade":  # Any later restart of the process downgrades it.
+            environment = select_build(self._cluster.options.environment, self._deployment.next_build)
+            successor = RoleProcess(self._cluster.directory, process.name, process.spec, environment)
+            _, restart_process = get_process_operations(self._cluster, successor)["kill"]
             return create_context_target(process.name, terminate_process(process, restart_process))
         if action == "flap":
             return create_context_target(process.name, repeat_in_background(partial(pause_process, process), FLAP_UP_S))

@@ -6,6 +6,7 @@ from streamscale.checkpoint import log
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.repair import repair_log
 from streamscale.checkpoint.versioning import UnknownVersionError
+from streamscale.versions import StoredFormat
 from tests.checkpoint.logs import SHARD, commit_epochs, get_entry_path
 from tests.support.manifest_log import take_over_log
 
@@ -22,7 +23,7 @@ def test_only_entry_of_a_term_with_a_damaged_low_version_byte_is_repaired(object
 def test_only_entry_of_a_later_release_is_not_repaired(object_store, monkeypatch):
     commit_epochs(take_over_log(objects := ShardObjects(object_store, SHARD)), [1, 2])
     with monkeypatch.context() as patch:
-        patch.setattr(log, "FORMAT_VERSION", log.FORMAT_VERSION + 1)
+        patch.setattr(log, "LOG_FORMAT", StoredFormat(*[log.LOG_FORMAT.latest_version + 1] * 2))
         take_over_log(objects)
     with pytest.raises(UnknownVersionError):
         repair_log(objects)

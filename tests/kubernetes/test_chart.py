@@ -211,10 +211,12 @@ def test_agent_pod_starts_in_an_allowed_zone(release, name, choice, expected_zon
     client.delete(Pod, name)
 
 
-def test_uninstall_deletes_the_agent_pods(release):
+def test_upgrade_replaces_the_agent_pods_and_uninstall_deletes_them(release):
     arguments = ["--reuse-values", "--set-json", 'controller.extraArgs=["--min-nodes=1"]']
     release.control_plane.run_helm("upgrade", "test", CHART_DIRECTORY, *arguments)
-    wait_until(release.list_agent_pods, 120, interval_s=0.5)
+    first_pods = wait_until(release.list_agent_pods, 120, interval_s=0.5)
+    release.control_plane.run_helm("upgrade", "test", CHART_DIRECTORY, "--reuse-values", "--set", "agent.diskMb=9000")
+    wait_until(lambda: (pods := release.list_agent_pods()) and not pods & first_pods, 120, interval_s=0.5)
     release.control_plane.run_helm("uninstall", "test")
     wait_until(lambda: not list(release.kubernetes.list(Pod)), 120, interval_s=0.5)
 

@@ -16,6 +16,7 @@ import xxhash
 from streamscale.buffers import Buffer, count_bytes
 from streamscale.checkpoint.references import ObjectRange
 from streamscale.storage.base import CorruptObjectError, ObjectStore
+from streamscale.versions import BUNDLE_FORMAT
 
 BundleKind = Literal["state", "output"]
 
@@ -24,7 +25,6 @@ BundleKind = Literal["state", "output"]
 STRIPES = "wxyz"
 
 _MAGIC = b"SSBN"
-_VERSION = 2
 _PREAMBLE = struct.Struct("<4sIIQ")
 _FIRST_READ_BYTES = 8192
 
@@ -72,7 +72,9 @@ def write_bundle(
         return []
     owners = dict.fromkeys(BundleOwner(part.job, part.attempt, part.epoch, part.is_output) for part in parts)
     header = msgspec.msgpack.encode(list(owners))
-    preamble = _PREAMBLE.pack(_MAGIC, _VERSION, len(header), xxhash.xxh3_64_intdigest(header))
+    preamble = _PREAMBLE.pack(
+        _MAGIC, BUNDLE_FORMAT.get_written_version(), len(header), xxhash.xxh3_64_intdigest(header)
+    )
     path = path or generate_bundle_path(kind)
     store.reserve_space()
     store.put(path, [preamble, header, *(part.data for part in parts)])
@@ -90,8 +92,11 @@ def read_bundle_owners(store: ObjectStore, path: str) -> list[BundleOwner]:
     if len(content) < _PREAMBLE.size or not content.startswith(_MAGIC):
         raise CorruptObjectError(f"object {path} is not a bundle")
     _, version, header_length, checksum = _PREAMBLE.unpack_from(content)
-    if not 1 <= version <= _VERSION:
-        raise CorruptObjectError(f"bundle {path} has format version {version}; this release reads up to {_VERSION}")
+    latest_version = BUNDLE_FORMAT.latest_version
+    if not 1 <= version <= latest_version:
+        raise CorruptObjectError(
+            f"bundle {path} has format version {version}; this release reads up to {latest_version}"
+        )
     header = content[_PREAMBLE.size : _PREAMBLE.size + header_length]
     if len(header) < header_length:
         header = store.get_range(path, _PREAMBLE.size, header_length)

@@ -8,9 +8,9 @@ import msgspec
 from streamscale.checkpoint.expiry_clock import ExpiryClockState
 from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore
+from streamscale.versions import COLLECTOR_FORMAT
 
 _PREFIX = "collector"
-_FORMAT_VERSION = 1
 
 
 class ExpiryMark(NamedTuple):
@@ -53,7 +53,7 @@ class ProgressStore:
                 self._merge_progress(other)
 
     def save_progress(self) -> None:
-        data = encode_versioned(self.progress, _FORMAT_VERSION)
+        data = encode_versioned(self.progress, COLLECTOR_FORMAT.get_written_version())
         if data != self._saved_data:
             self._paths.append(f"{_PREFIX}/{secrets.token_hex(8)}")
             self._store.put(self._paths[-1], data)
@@ -92,7 +92,7 @@ def _read_objects(store: ObjectStore, value_type: type[Stored]) -> dict[str, Sto
         results: dict[str, Stored | StoredFormatError] = {}
         for info in store.list_objects(_PREFIX):
             try:
-                results[info.path] = decode_versioned(store.get(info.path), value_type, _FORMAT_VERSION)
+                results[info.path] = decode_versioned(store.get(info.path), value_type, COLLECTOR_FORMAT.latest_version)
             except ObjectNotFoundError:
                 break  # It was replaced after the listing.
             except StoredFormatError as error:

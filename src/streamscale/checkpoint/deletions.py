@@ -5,13 +5,15 @@ from contextlib import suppress
 from streamscale.checkpoint.layout import EntryKey, ShardObjects
 from streamscale.checkpoint.manifest import FORMAT_VERSION, DefinitionChange, LogPosition, Manifest
 from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
+from streamscale.versions import LOG_FORMAT
 
 
 def write_deletions(objects: ShardObjects, entry: Manifest) -> None:
     """Copy the deletions of entry, if it has any. Call this before entry is stored."""
     if changes := [change for change in entry.definitions if change.definition.is_deleted]:
         path = objects.get_entry_path(EntryKey(entry.term.number, entry.sequence), "deletions")
-        objects.store.put(path, encode_versioned(Manifest(entry.sequence, [], changes, entry.term), FORMAT_VERSION))
+        copy = Manifest(entry.sequence, [], changes, entry.term)
+        objects.store.put(path, encode_versioned(copy, LOG_FORMAT.get_written_version()))
 
 
 def find_deletions(

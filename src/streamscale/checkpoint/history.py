@@ -12,6 +12,7 @@ import msgspec
 from streamscale.checkpoint.manifest import FORMAT_VERSION, LEGACY_TERM, UNKNOWN_CHECKSUM, JobCommit, Manifest
 from streamscale.checkpoint.versioning import StoredFormatError, decode_header, decode_versioned, encode_versioned
 from streamscale.storage.base import CorruptObjectError, ObjectStore
+from streamscale.versions import LOG_FORMAT
 
 _INDEX_LENGTH = struct.Struct("<I")
 _FIRST_READ_BYTES = 64 << 10
@@ -59,10 +60,10 @@ def encode_history(history: History) -> bytes:
     index = HistoryIndex({}, history.term_number, history.checksums)
     blocks = bytearray()
     for job, commits in history.commits.items():
-        data = encode_versioned(commits, FORMAT_VERSION)
+        data = encode_versioned(commits, LOG_FORMAT.get_written_version())
         index.blocks[job] = HistoryBlock(len(blocks), len(data))
         blocks += data
-    encoded_index = encode_versioned(index, FORMAT_VERSION)
+    encoded_index = encode_versioned(index, LOG_FORMAT.get_written_version())
     return _INDEX_LENGTH.pack(len(encoded_index)) + encoded_index + blocks
 
 

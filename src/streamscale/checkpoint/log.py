@@ -21,7 +21,6 @@ from streamscale.checkpoint.legacy_entries import SEAL
 from streamscale.checkpoint.lineage import generate_term_id
 from streamscale.checkpoint.log_head import find_lost_entries, read_head
 from streamscale.checkpoint.manifest import (
-    FORMAT_VERSION,
     LEGACY_TERM,
     DefinitionChange,
     JobCommit,
@@ -31,6 +30,7 @@ from streamscale.checkpoint.manifest import (
 )
 from streamscale.checkpoint.replica import LogReplica
 from streamscale.checkpoint.versioning import decode_header, encode_versioned
+from streamscale.versions import LOG_FORMAT
 
 
 class FencedError(Exception):
@@ -55,8 +55,11 @@ class ManifestLog:
     another is created. write_entry and write_folds block and do not touch state, so they can run in other threads.
     """
 
-    def __init__(self, objects: ShardObjects, term_number: int, replica: LogReplica, tail: LogTail) -> None:
+    def __init__(
+        self, objects: ShardObjects, term_number: int, format_version: int, replica: LogReplica, tail: LogTail
+    ) -> None:
         self.objects = objects
+        self._format_version = format_version  # of all entries of the term, as its claim says
         self.state = state = replica.state
         self._unfolded = [entry.manifest for entry in replica.applied_entries]
         # Of the latest fold, and of each unfolded entry.
@@ -92,14 +95,15 @@ class ManifestLog:
             last_term_number = max([base.term_number, *term_numbers])
             if last_term_number == LEGACY_TERM.number and not _seal_legacy_log(objects, replica, first_tail):
                 continue
-            term_number = _claim_term_number(objects, last_term_number)
+            format_version = LOG_FORMAT.get_written_version()
+            term_number = _claim_term_number(objects, last_term_number, format_version)
             if (tail := reader.read_untruncated_tail(base)) and replica.is_prefix_of(tail):
                 # A term's parent must be an earlier term, or the chain could have a cycle.
                 if any(entry.term.number > term_number for entry in reader.list_intact_entries()):
                     raise FencedError(f"another coordinator ended term {term_number} of shard {objects.shard}")
                 if tail.damage and not discards_damage:
                     raise tail.damage
-                return cls(objects, term_number, replica, tail)
+                return cls(objects, term_number, format_version, replica, tail)
 
     @property
     def last_sequence(self) -> int:
@@ -120,7 +124,7 @@ class ManifestLog:
             acknowledged_sequence=0 if is_first else self.state.sequence,
             is_repair=is_repair,
         )
-        data = encode_versioned(entry, FORMAT_VERSION)
+        data = encode_versioned(entry, self._format_version)
         jobs = {change.definition.job for change in definitions}
         new_jobs = {job for job in jobs if self.state.get_job(job).definition is None}
         self._pending[entry.sequence] = _PendingEntry(data, new_jobs)
@@ -193,10 +197,10 @@ class ManifestLog:
         self._truncated_position = position
 
 
-def _claim_term_number(objects: ShardObjects, used_number: int) -> int:
+def _claim_term_number(objects: ShardObjects, used_number: int, format_version: int) -> int:
     """Only an acknowledged creation counts. One that times out leaves its number unused, since all claims are equal."""
     number = max([used_number, *objects.list_numbers("terms", used_number)]) + 1
-    while not objects.store.create(objects.get_path("terms", number), bytes([FORMAT_VERSION])):
+    while not objects.store.create(objects.get_path("terms", number), bytes([format_version])):
         number += 1
     return number
 

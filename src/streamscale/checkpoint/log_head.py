@@ -7,18 +7,17 @@ from streamscale.checkpoint.layout import EntryKey, ShardObjects
 from streamscale.checkpoint.manifest import LogPosition
 from streamscale.checkpoint.versioning import StoredFormatError, decode_versioned, encode_versioned
 from streamscale.storage.base import ObjectNotFoundError
-
-_FORMAT_VERSION = 1
+from streamscale.versions import LOG_HEAD_FORMAT
 
 
 def write_head(objects: ShardObjects, position: LogPosition) -> None:
     """A write that applies late only moves the head back, which is safe."""
-    objects.store.put(_get_path(objects), encode_versioned(position, _FORMAT_VERSION))
+    objects.store.put(_get_path(objects), encode_versioned(position, LOG_HEAD_FORMAT.get_written_version()))
 
 
 def read_head(objects: ShardObjects) -> LogPosition:
     with suppress(ObjectNotFoundError, StoredFormatError):
-        return decode_versioned(objects.store.get(_get_path(objects)), LogPosition, _FORMAT_VERSION)
+        return decode_versioned(objects.store.get(_get_path(objects)), LogPosition, LOG_HEAD_FORMAT.latest_version)
     return LogPosition()
 
 

@@ -9,8 +9,9 @@ from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.graph.assignment import Assignment
 from streamscale.graph.watermark import Watermarks
+from streamscale.versions import LOG_FORMAT
 
-FORMAT_VERSION = 5  # of log entries, snapshots and history objects
+FORMAT_VERSION = LOG_FORMAT.latest_version
 
 RescaleMode = Literal["live", "restart"]
 # A live rescale passes through reserve, prefetch, switch and commit; a restart through reserve, stop and restore.

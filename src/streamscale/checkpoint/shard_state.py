@@ -23,6 +23,7 @@ from streamscale.checkpoint.references import ObjectRange, OutputRef, SegmentRef
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.watermark import Watermarks
+from streamscale.versions import LOG_FORMAT
 
 # Part of the stored format: every reader of a log must keep the same savepoints.
 MAX_SAVEPOINT_COUNT = 3
@@ -303,7 +304,8 @@ class ShardState:
     def encode_snapshot(self) -> bytes:
         segments = {job: catalog.list_segments() for job, catalog in self.catalogs.items()}
         sequence, term_number, checksum = self.position
-        return encode_versioned(_Snapshot(sequence, self.jobs, segments, term_number, checksum), FORMAT_VERSION)
+        snapshot = _Snapshot(sequence, self.jobs, segments, term_number, checksum)
+        return encode_versioned(snapshot, LOG_FORMAT.get_written_version())
 
     def _apply_commits(self, entry: Manifest, commits: list[JobCommit]) -> None:
         for commit in commits:

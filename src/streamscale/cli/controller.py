@@ -33,6 +33,11 @@ def add_parser(subparsers: Subparsers) -> None:
         metavar="FACTOR",
         help="the time_scale of the scenario that `bench` runs on this cluster (default: 1, real time)",
     )
+    parser.add_argument(
+        "--hold-cluster-version",
+        action="store_true",
+        help="after a rolling upgrade, keep the previous release's formats, so that a downgrade stays possible",
+    )
     group = parser.add_argument_group(
         "node provider",
         "Without --start-command or --pod-template, nodes come from the pool of running agents. "
@@ -97,5 +102,6 @@ def run_controller(arguments: argparse.Namespace) -> None:
         node_startup_s=default_startup_s if arguments.node_startup_s is None else arguments.node_startup_s,
         time_scale=arguments.time_scale,
         min_billing_s=arguments.min_billing_s,
+        holds_cluster_version=arguments.hold_cluster_version,
     )
     run_role(config)

@@ -39,3 +39,4 @@ def run_nodes(arguments: argparse.Namespace) -> None:
         f"\nSpare slots: {cluster.spare_slots} (target {cluster.spare_target_slots:.1f}). {cluster.spare_reason}"
     )
     print_holds(cluster.holds)
+    print_text(f"Cluster version: {cluster.cluster_version}. {cluster.upgrade_reason}".strip())

@@ -257,6 +257,8 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     # Decisions not applied since the cluster was created, by reason.
     deferred: dict[str, int]
     refused: dict[str, int]
+    cluster_version: int = 0  # the protocol version that all roles use
+    upgrade_reason: str = ""  # why it is below the controller's own
 
 
 class ExternalJobReport(msgspec.Struct, kw_only=True):

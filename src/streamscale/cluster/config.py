@@ -67,6 +67,7 @@ class ControllerConfig(msgspec.Struct, frozen=True, kw_only=True, tag="controlle
     time_scale: float = 1.0  # curve seconds per wall-clock second
     node_startup_s: float = 60.0  # wall-clock; the expected time from a request until the node is usable
     min_billing_s: float = 0.0  # wall-clock
+    holds_cluster_version: bool = False  # the previous release can then still be put back
 
 
 class CoordinatorConfig(msgspec.Struct, frozen=True, kw_only=True, tag="coordinator"):

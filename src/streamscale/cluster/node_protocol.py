@@ -16,8 +16,8 @@ from streamscale.graph.outline import GraphOutline
 from streamscale.protocol.worker import Deploy, Prefetch, Preload, WorkerCommand, WorkerEvent
 from streamscale.scheduler.admission import Reservation
 from streamscale.scheduler.demand import NodeCapacity
+from streamscale.versions import PROTOCOL_VERSION
 
-PROTOCOL_VERSION = 10
 # An agent sends a NodeReport, empty if need be, at least this often, except after NodeCommands.is_poll.
 HEARTBEAT_INTERVAL_S = 0.25
 # A coordinator sends NodeCommands, empty if need be, at least this often.

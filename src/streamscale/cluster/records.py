@@ -18,15 +18,17 @@ from streamscale.graph.assignment import Placement, Shares
 from streamscale.graph.spec import JobGraph
 from streamscale.protocol.worker import UNDECLARED_FIELDS, JobProgram
 from streamscale.scheduler.demand import JobDemand, NodeCapacity
+from streamscale.versions import RECORD_FORMAT
 
 # A record's key is its prefix followed by its name or ID.
 JOB_PREFIX = "jobs/"  # JobRecord
 NODE_PREFIX = "nodes/"  # NodeRecord, under the agent's lease
 COORDINATOR_PREFIX = "coordinators/"  # CoordinatorRecord, under the coordinator's lease
 SHARD_PREFIX = "shards/"  # ShardLease, under the coordinator's lease
+LEADER_KEY = "controller/leader"  # LeaderRecord, under the leader's lease
+STANDBY_PREFIX = "controller/standbys/"  # LeaderRecord, under the standby's lease
 
 PROGRAM_PREFIX = "programs"  # in the checkpoint store
-RECORD_FORMAT_VERSION = 1
 MAX_JOBS_PER_SHARD = 250
 DEFAULT_CHECKPOINT_INTERVAL_S = 1.0
 # A job with at least this many key groups or initial subtasks gets a shard of its own.
@@ -37,12 +39,12 @@ Record = TypeVar("Record", bound=msgspec.Struct)
 
 
 def encode_record(record: msgspec.Struct) -> bytes:
-    return encode_versioned(record, RECORD_FORMAT_VERSION)
+    return encode_versioned(record, RECORD_FORMAT.get_written_version())
 
 
 def decode_record(data: bytes, record_type: type[Record]) -> Record:
     """Raise StoredFormatError if data is corrupt or has an unknown format version."""
-    return decode_versioned(data, record_type, RECORD_FORMAT_VERSION)
+    return decode_versioned(data, record_type, RECORD_FORMAT.latest_version)
 
 
 class ProgramRef(msgspec.Struct, frozen=True, array_like=True):
@@ -167,6 +169,7 @@ class NodeRecord(msgspec.Struct, frozen=True):
     exit_at_s: float | None = None  # after SIGTERM: the agent exits at this Unix time, or once the node is drained
     instance_id: str = ""  # differs for each agent process
     zone: str = ""
+    protocol_version: int = 0
 
 
 class CoordinatorRecord(msgspec.Struct, frozen=True):
@@ -174,6 +177,7 @@ class CoordinatorRecord(msgspec.Struct, frozen=True):
 
     coordinator_id: str
     address: str
+    protocol_version: int = 0
 
 
 class ShardLease(msgspec.Struct, frozen=True):

@@ -14,6 +14,7 @@ from typing import Any
 import uvloop
 
 from streamscale.cluster.config import AgentConfig, ControllerConfig, CoordinatorConfig, RoleConfig
+from streamscale.cluster.version_sharing import share_cluster_version
 from streamscale.logs import configure_logging
 
 # Reports live for a second. At the default of 700, that is long enough to cause frequent full collections.
@@ -38,6 +39,7 @@ def run_role(config: RoleConfig, start_time_s: float = 0.0) -> None:
         gc.set_threshold(PYTHON_GC_THRESHOLD)
     if isinstance(config, ControllerConfig):
         sys.setswitchinterval(CONTROLLER_GIL_SWITCH_INTERVAL_S)
+    share_cluster_version()
     uvloop.run(_run_until_signal(_create_service(config), start_time_s))
 
 

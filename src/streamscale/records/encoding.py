@@ -20,9 +20,9 @@ from streamscale.records.columns import Array, MixedNumbers, build_object_array,
 from streamscale.records.instance_keys import UntypedKey
 from streamscale.records.tagged_values import decode_tagged, encode_tagged
 from streamscale.records.value_copies import pickle_records
+from streamscale.versions import OUTPUT_FORMAT
 
 # Version 1 has no extension types. Versions 1 and 2 name RECORD_COLUMN "record".
-OUTPUT_FORMAT_VERSION = 3
 _OBJECT_DTYPE = np.dtype(object).str
 _MIXED_NUMBERS_DTYPE = "numbers"
 
@@ -126,14 +126,15 @@ def encode_batch(batch: Batch) -> bytes:
             raise TypeError(f"output column {name!r} has dtype {column.dtype}, which has no standard type")
     buffers = [encode_column_ranges(column, [(0, len(batch))], encode_output_values)[0] for column in columns]
     types = [get_column_type(column) for column in columns]
-    return encode_value(_StoredBatch(OUTPUT_FORMAT_VERSION, list(batch.columns), types, buffers))
+    return encode_value(_StoredBatch(OUTPUT_FORMAT.get_written_version(), list(batch.columns), types, buffers))
 
 
 def decode_batch(content: bytes | memoryview) -> Batch:
     """Return the records of an output part, in source order."""
     stored = msgspec.msgpack.decode(content, type=_StoredBatch)
-    if not 1 <= stored.version <= OUTPUT_FORMAT_VERSION:
-        raise ValueError(f"output part has format version {stored.version}; expected 1 to {OUTPUT_FORMAT_VERSION}")
+    latest_version = OUTPUT_FORMAT.latest_version
+    if not 1 <= stored.version <= latest_version:
+        raise ValueError(f"output part has format version {stored.version}; expected 1 to {latest_version}")
     columns = [
         decode_column(type_, [buffer], decode_tagged)
         for type_, buffer in zip(stored.types, stored.buffers, strict=True)

@@ -24,6 +24,7 @@ from streamscale.protocol.worker import Deploy, EpochDone, Failed, JobProgram, M
 from streamscale.storage.factory import open_store as open_object_store
 from streamscale.transport.credentials import create_credentials
 from streamscale.transport.endpoints import listen
+from streamscale.versions import PROTOCOL_VERSION
 from tests.support import scripted_worker
 from tests.support.metadata import open_store
 from tests.support.waiting import wait_until_async
@@ -94,7 +95,7 @@ def start_agent(tmp_path, monkeypatch, pytestconfig):
         agent = coordinator.agent = asyncio.create_task(run_agent(coordinator.config, scripted_worker.__name__))
         try:
             async with open_store(access.metadata_url) as metadata:
-                record = records.CoordinatorRecord("coordinator", listener.address)
+                record = records.CoordinatorRecord("coordinator", listener.address, PROTOCOL_VERSION)
                 await metadata.put(records.COORDINATOR_PREFIX + "coordinator", records.encode_record(record))
                 await wait_until_async(lambda: coordinator.connection)
                 while not (entry := await metadata.get(records.NODE_PREFIX + "node")):

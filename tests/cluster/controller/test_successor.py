@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.config import ControllerConfig, PoolProviderConfig
 from streamscale.cluster.controller import service, successor
-from streamscale.cluster.controller.election import LEADER_KEY, STANDBY_PREFIX, LeaderRecord
+from streamscale.cluster.controller.election import LeaderRecord
 from streamscale.cluster.metadata.base import MetadataUnavailableError
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.metadata.lease import Lease
-from streamscale.cluster.records import decode_record, encode_record
+from streamscale.cluster.records import LEADER_KEY, STANDBY_PREFIX, decode_record, encode_record
 from streamscale.errors import ClusterUnavailableError
 from tests.support.cluster import start_cluster
 from tests.support.reported_jobs import send_request

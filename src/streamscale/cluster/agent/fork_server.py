@@ -22,6 +22,7 @@ from typing import NoReturn
 import msgspec
 import numpy.random
 
+from streamscale.cluster.version_sharing import inherit_cluster_version
 from streamscale.engine.worker.config import WorkerConfig
 from streamscale.logs import configure_logging
 from streamscale.transport.connection import read_frame_blocking
@@ -115,6 +116,7 @@ def _run_worker(worker_module: ModuleType, agent_socket: socket.socket) -> None:
 
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group; the agent handles it.
+    inherit_cluster_version()
     modules = [importlib.import_module(name) for name in sys.argv[2:]]
     # A collection in a worker would otherwise write to, and so copy, every page that holds an imported object.
     gc.freeze()

@@ -1,7 +1,6 @@
 """Creates worker processes: their directories, programs and configuration."""
 
 import asyncio
-import ctypes
 import os
 import secrets
 import shutil
@@ -12,6 +11,7 @@ from pathlib import Path
 from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.worker_process import WorkerExit, WorkerProcess
 from streamscale.cluster.config import AgentConfig
+from streamscale.cluster.memory_files import create_memory_file
 from streamscale.cluster.records import ProgramRef, build_node_capacity, decode_record
 from streamscale.engine.worker.config import WorkerConfig
 from streamscale.graph.assignment import Slot
@@ -22,15 +22,6 @@ from streamscale.transport.credentials import Credentials
 from streamscale.transport.tokens import derive_worker_token
 
 MIN_FREE_DISK_BYTES = 16 << 20
-_MFD_CLOEXEC = 1
-
-
-def _create_memory_file(name: bytes) -> int:
-    """Return its descriptor. Builds of Python for an old C library, like conda-forge's, lack os.memfd_create."""
-    descriptor: int = ctypes.CDLL(None, use_errno=True).memfd_create(name, _MFD_CLOEXEC)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return descriptor
 
 
 class WorkerLauncher:
@@ -47,7 +38,7 @@ class WorkerLauncher:
         self._store_url = store.url
         self._fork_client = fork_client
         # In memory, because a write to a disk file can wait for the file system's journal.
-        self._budget_path = f"/proc/{os.getpid()}/fd/{_create_memory_file(b'slot-budget')}"
+        self._budget_path = create_memory_file(b"slot-budget")
         self._directory = directory
         self._load_program = lru_cache(maxsize=32)(lambda path: decode_record(store.get(path), JobProgram))
 

@@ -21,6 +21,7 @@ from streamscale.cluster.agent.priority import lower_worker_priority
 from streamscale.cluster.agent.registration import keep_registered
 from streamscale.cluster.agent.release import serve_release_requests
 from streamscale.cluster.agent.watchdog import watch_workers
+from streamscale.cluster.cluster_version import follow_cluster_version, join_cluster
 from streamscale.cluster.config import AgentConfig
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.node_protocol import HEARTBEAT_INTERVAL_S, AgentHello
@@ -29,6 +30,7 @@ from streamscale.errors import InvalidInputError
 from streamscale.storage.factory import open_store
 from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import load_credentials
+from streamscale.versions import PROTOCOL_VERSION
 
 WORKER_MODULE = "streamscale.engine.worker.main"
 # An agent watches only for new coordinators. A failover goes to one that it is already connected to.
@@ -64,18 +66,27 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
         )
         stack.callback(listener.close)
         address = format_address(access.advertise_host, listener.port)
-        record = NodeRecord(config.node_id, address, capacity, instance_id=secrets.token_hex(8), zone=access.zone)
+        record = NodeRecord(
+            config.node_id,
+            address,
+            capacity,
+            instance_id=secrets.token_hex(8),
+            zone=access.zone,
+            protocol_version=PROTOCOL_VERSION,
+        )
         links = CoordinatorLinks(
             credentials,
             lambda: AgentHello(config.node_id, condition.get_status(), record.address, access.zone),
             node.handle_command,
         )
+        await join_cluster(metadata)
         terminating = asyncio.Event()
         if config.drain_timeout_s:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminating.set)
         try:
             async with tasks:
                 tasks.create_task(fork_client.read_notices())
+                tasks.create_task(follow_cluster_version(metadata))
                 tasks.create_task(links.run(metadata))
                 tasks.create_task(keep_registered(metadata, record, terminating, config.drain_timeout_s))
                 tasks.create_task(
@@ -92,6 +103,8 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
                 raise _DrainEndedError
         except* _DrainEndedError:
             logger.info("agent exits after SIGTERM", worker_count=len(node.list_workers()))
+        except* InvalidInputError as errors:
+            raise errors.exceptions[0] from None
 
 
 async def _send_heartbeats(node: Node, condition: NodeCondition, links: CoordinatorLinks) -> None:

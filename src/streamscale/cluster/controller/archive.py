@@ -22,9 +22,9 @@ from streamscale.cluster.records import JobEvent
 from streamscale.control.node_speeds import SavedSpeeds
 from streamscale.scheduler.demand import JobDemand
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
+from streamscale.versions import ARCHIVE_FORMAT
 
 ARCHIVE_PREFIX = "controller"
-ARCHIVE_FORMAT_VERSION = 1
 FLEET_NAME = "_fleet"  # not a valid job name
 MAX_HISTORY_LENGTH = 200
 MAX_LOG_BYTES = 64 << 10  # of each of ArchiveRecord.events and ArchiveRecord.output
@@ -128,7 +128,7 @@ class Archive:
         loop = asyncio.get_running_loop()
         self._write_count += 1
         path = f"{ARCHIVE_PREFIX}/{name}@{self._term_revision:020d}-{self._write_count:012d}"
-        data = encode_versioned(self.records[name], ARCHIVE_FORMAT_VERSION)
+        data = encode_versioned(self.records[name], ARCHIVE_FORMAT.get_written_version())
         self.unsaved_names.discard(name)
         paths = self._paths[name]
         paths.append(path)
@@ -196,7 +196,7 @@ class Archive:
     def _read_record(self, path: str) -> ArchiveRecord | None:
         """Return None if the previous leader has replaced the object since the listing."""
         try:
-            return decode_versioned(self._store.get(path), ArchiveRecord, ARCHIVE_FORMAT_VERSION)
+            return decode_versioned(self._store.get(path), ArchiveRecord, ARCHIVE_FORMAT.latest_version)
         except StoredFormatError as error:
             logger.error("discarding an unreadable archive record", path=path, error=str(error))
             return ArchiveRecord()

@@ -7,10 +7,9 @@ import msgspec
 
 from streamscale.cluster.metadata.base import ABSENT_REVISION, Entry, MetadataStore, MetadataUnavailableError
 from streamscale.cluster.metadata.lease import Lease
-from streamscale.cluster.records import decode_record, encode_record
+from streamscale.cluster.records import LEADER_KEY, STANDBY_PREFIX, decode_record, encode_record
+from streamscale.versions import PROTOCOL_VERSION
 
-LEADER_KEY = "controller/leader"
-STANDBY_PREFIX = "controller/standbys/"  # LeaderRecord, under the standby's lease
 LEASE_TTL_S = 4.0
 POLL_INTERVAL_S = 0.25
 # One cycle can plan thousands of writes. Sent at once, they time out together with the lease's renewal.
@@ -21,6 +20,7 @@ class LeaderRecord(msgspec.Struct, frozen=True):
     controller_id: str
     url: str
     lease_id: int
+    protocol_version: int = 0
 
 
 class LeadershipLostError(Exception):
@@ -109,7 +109,7 @@ class Election:
 
     async def _register_standby(self, url: str) -> None:
         lease = self._standby_lease = await Lease.grant(self._metadata, LEASE_TTL_S)
-        value = encode_record(LeaderRecord(self.controller_id, url, lease.id))
+        value = encode_record(LeaderRecord(self.controller_id, url, lease.id, PROTOCOL_VERSION))
         try:
             await self._metadata.put(STANDBY_PREFIX + self.controller_id, value, lease_id=lease.id)
         except MetadataUnavailableError:
@@ -119,7 +119,7 @@ class Election:
     async def _create_leader_key(self, url: str) -> Term | None:
         lease, revision = await Lease.grant(self._metadata, LEASE_TTL_S), None
         try:
-            value = encode_record(LeaderRecord(self.controller_id, url, lease.id))
+            value = encode_record(LeaderRecord(self.controller_id, url, lease.id, PROTOCOL_VERSION))
             revision = await self._metadata.compare_and_swap(LEADER_KEY, ABSENT_REVISION, value, lease_id=lease.id)
         finally:
             if revision is None:

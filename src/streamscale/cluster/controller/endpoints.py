@@ -33,6 +33,7 @@ from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.assignment import get_node_ids
 from streamscale.graph.spec import validate_name
 from streamscale.storage.base import StoreError
+from streamscale.versions import get_cluster_version
 
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[object]])
 
@@ -113,6 +114,8 @@ async def get_cluster_status(leader: Leader, caller: Caller = CLUSTER_CALLER) ->
         max_evaluation_age_s=now_s - evaluated_at_s,
         deferred=fleet.deferred,
         refused=fleet.refused,
+        cluster_version=get_cluster_version(),
+        upgrade_reason=leader.version_gate.reason,
     )
 
 

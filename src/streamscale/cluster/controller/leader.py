@@ -26,6 +26,7 @@ from streamscale.cluster.controller.team_table import TeamTable
 from streamscale.cluster.controller.timeline import Timeline
 from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S, TrackedJob
 from streamscale.cluster.controller.upgrades import Upgrades
+from streamscale.cluster.controller.version_gate import VersionGate
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.providers.factory import create_provider
 from streamscale.cluster.records import JobRecord
@@ -76,6 +77,7 @@ class Leader:
         self.teams = TeamTable(term, tasks)
         self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, store, tasks)
         self.upgrades = Upgrades(self.table, store, lambda: self.nodes.get_cluster_settings().node_capacity)
+        self.version_gate = VersionGate(term, config.holds_cluster_version)
         self.external = ExternalJobs(term, self.archive)
         self.saving_basis = SavingBasis()
         self._loop_lock = asyncio.Lock()
@@ -277,6 +279,7 @@ async def start_leader(
                 await leader.teams.load_records()
                 tasks.create_task(follow_encoded_summaries(term.metadata, credentials, leader.table.accept_summary))
                 tasks.create_task(leader.run_loops())
+                tasks.create_task(leader.version_gate.run())
                 yield leader
                 raise LeadershipLostError  # cancels the tasks
     except* LeadershipLostError:

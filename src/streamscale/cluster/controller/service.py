@@ -1,20 +1,22 @@
 """The controller process. It serves HTTP throughout, and alternates between standby and leader."""
 
 import asyncio
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 import structlog
 from aiohttp import web
 
 from streamscale.cluster.client import format_api_url
+from streamscale.cluster.cluster_version import follow_cluster_version, join_cluster
 from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller.election import Election
 from streamscale.cluster.controller.http_server import ApiServer
 from streamscale.cluster.controller.leader import Leader, start_leader
 from streamscale.cluster.controller.successor import wait_for_end_of_term
-from streamscale.cluster.metadata.base import MetadataUnavailableError
+from streamscale.cluster.metadata.base import MetadataStore, MetadataUnavailableError
 from streamscale.cluster.metadata.factory import open_metadata_store
 from streamscale.cluster.store_binding import bind_store
 from streamscale.errors import InvalidInputError
@@ -47,6 +49,8 @@ async def run_controller(config: ControllerConfig) -> None:
         resources.push_async_callback(runner.cleanup)
         url = await _start_listening(runner, config, credentials)
         logger.info("controller started", url=url)
+        await join_cluster(metadata)
+        await resources.enter_async_context(_follow_version(metadata))
         while True:
             term = await election.acquire_leadership(url)
             try:
@@ -62,6 +66,16 @@ async def run_controller(config: ControllerConfig) -> None:
                 leader = None
                 await asyncio.shield(term.lease.revoke())
             logger.warning("no longer the leader")
+
+
+@asynccontextmanager
+async def _follow_version(metadata: MetadataStore) -> AsyncIterator[None]:
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(follow_cluster_version(metadata))
+            yield
+    except* Exception as errors:
+        raise errors.exceptions[0] from None
 
 
 async def _start_listening(runner: web.AppRunner, config: ControllerConfig, credentials: Credentials) -> str:

@@ -8,10 +8,10 @@ import msgspec
 from aiohttp import ClientError, ClientSession, ClientTimeout
 
 from streamscale.cluster.api import Health
-from streamscale.cluster.controller.election import POLL_INTERVAL_S, STANDBY_PREFIX, Election, LeaderRecord, Term
+from streamscale.cluster.controller.election import POLL_INTERVAL_S, Election, LeaderRecord, Term
 from streamscale.cluster.metadata.base import Entry
 from streamscale.cluster.metadata.mirror import PrefixMirror
-from streamscale.cluster.records import decode_record
+from streamscale.cluster.records import STANDBY_PREFIX, decode_record
 from streamscale.errors import InvalidInputError
 from streamscale.transport.credentials import Credentials
 

@@ -1,10 +1,12 @@
 """Runs each node as an agent pod, created from a PodTemplate."""
 
 import asyncio
+import hashlib
+import json
 import os
 import random
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 import httpx2
@@ -26,16 +28,19 @@ from lightkube.resources.core_v1 import Pod, PodTemplate
 from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.providers.base import NodeProvider, ProviderError, ZoneChoice
 from streamscale.cluster.providers.machine_packing import MachinePacker
+from streamscale.cluster.providers.rollout import Rollout
 from streamscale.errors import InvalidInputError
 
 TEMPLATE_LABEL = "streamscale/pod-template"
 NODE_ID_LABEL = "streamscale/node-id"
+TEMPLATE_HASH_LABEL = "streamscale/template-hash"
 # Of machines. Kubernetes 1.35 and later copy it to a pod when they schedule it. The chart passes it to each role.
 ZONE_LABEL = "topology.kubernetes.io/zone"
 MAX_CONCURRENT_REQUESTS = 16
 # A watch on a connection that died silently never ends, so pods are listed again at this interval.
 RELIST_INTERVAL_S = 300.0
 RETRY_DELAY_S = 2.0
+TEMPLATE_POLL_INTERVAL_S = 5.0
 MAX_CONFLICT_COUNT = 6
 # A replacement costs an agent's start-up, so the room on other machines must first have lasted for several.
 PACKING_DELAY_STARTUPS = 3
@@ -49,6 +54,8 @@ class _PodObservation(NamedTuple):
     is_terminating: bool  # it stays so for as long as its machine is unreachable
     start_problem: str
     machine: str  # empty until the pod is scheduled
+    template_hash: str
+    is_ready: bool
 
 
 def create_kubernetes_client() -> AsyncClient:
@@ -65,16 +72,23 @@ class KubernetesProvider(NodeProvider):
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
         self._pods: dict[str, _PodObservation] = {}  # by node ID
         self._packer = MachinePacker()
+        self._rollout = Rollout()
+        self._template_hash = ""  # of the latest template that was read
         self._held_node_ids: set[str] = set()  # seen to exist, and not yet passed to stop_node
         self._stopping_node_ids: set[str] = set()  # passed to stop_node, and still existing
 
     async def start_node(self, node_id: str, choice: ZoneChoice) -> None:
         async with self._semaphore:
             with _translate_errors(f"create the pod of {node_id}", "AlreadyExists"):
-                template = await self._client.get(PodTemplate, self._template_name)
+                template = await self._read_template()
                 pod = self._build_pod(template, node_id)
                 restrict_zone(pod, choice)
                 await self._create_pod(pod)
+
+    async def _read_template(self) -> PodTemplate:
+        template = await self._client.get(PodTemplate, self._template_name)
+        self._template_hash = _hash_template(template)
+        return template
 
     async def _create_pod(self, pod: Pod) -> None:
         """Concurrent updates of a ResourceQuota's usage fail with the same status 409 as an existing name does."""
@@ -104,6 +118,9 @@ class KubernetesProvider(NodeProvider):
 
     def select_nodes_to_drain(self, node_startup_s: float, now_s: float) -> Collection[str]:
         machines = {node_id: self._pods[node_id].machine for node_id in self.list_node_ids()}
+        if outdated_ids := {key for key in machines if self._template_hash not in ("", self._pods[key].template_hash)}:
+            is_stalled = not all(self._pods[key].is_ready for key in machines.keys() - outdated_ids)
+            return self._rollout.select_nodes_to_drain(outdated_ids, len(machines), is_stalled)
         return self._packer.select_nodes_to_drain(machines, PACKING_DELAY_STARTUPS * node_startup_s, now_s)
 
     def get_start_problem(self, node_id: str) -> str:
@@ -111,6 +128,7 @@ class KubernetesProvider(NodeProvider):
         return problem and f"pod {self._get_pod_name(node_id)}: {problem}"
 
     async def watch_nodes(self) -> None:
+        polling = asyncio.create_task(self._poll_template())
         try:
             while True:
                 try:
@@ -121,7 +139,14 @@ class KubernetesProvider(NodeProvider):
                     logger.warning("cannot watch the agent pods", error=str(error))
                     await asyncio.sleep(RETRY_DELAY_S)
         finally:
+            polling.cancel()
             await self._client.close()
+
+    async def _poll_template(self) -> None:
+        while True:
+            with suppress(httpx2.HTTPError, OSError):  # A failed start_node reports the same error.
+                await self._read_template()
+            await asyncio.sleep(TEMPLATE_POLL_INTERVAL_S)
 
     async def _follow_pods(self) -> None:
         listing = self._client.list(Pod, labels={TEMPLATE_LABEL: self._template_name})
@@ -144,9 +169,10 @@ class KubernetesProvider(NodeProvider):
 
     def _build_pod(self, template: PodTemplate, node_id: str) -> Pod:
         assert template.metadata and template.metadata.uid and template.template
-        metadata = template.template.metadata or ObjectMeta()
+        template_hash, metadata = _hash_template(template), template.template.metadata or ObjectMeta()
         metadata.name = self._get_pod_name(node_id)
         metadata.labels = {**(metadata.labels or {}), TEMPLATE_LABEL: self._template_name, NODE_ID_LABEL: node_id}
+        metadata.labels[TEMPLATE_HASH_LABEL] = template_hash
         # Kubernetes deletes the pods with their template, and `kubectl drain` refuses a pod without a controller.
         metadata.ownerReferences = [
             OwnerReference(
@@ -165,6 +191,11 @@ class KubernetesProvider(NodeProvider):
                 PreferredSchedulingTerm(NodeSelectorTerm(matchFields=fields), weight=100),
             ]
         return Pod(metadata=metadata, spec=spec)
+
+
+def _hash_template(template: PodTemplate) -> str:
+    assert template.template
+    return hashlib.sha256(json.dumps(template.template.to_dict(), sort_keys=True).encode()).hexdigest()[:16]
 
 
 def _ensure_node_affinity(spec: PodSpec) -> NodeAffinity:
@@ -218,4 +249,7 @@ def _observe_pod(pod: Pod) -> _PodObservation:
     text = "; ".join(f"{reason}: {message}" for reason, message in problems if message)
     is_terminating = bool(pod.metadata and pod.metadata.deletionTimestamp)
     machine = (pod.spec.nodeName if pod.spec else None) or ""
-    return _PodObservation(status.phase in ("Succeeded", "Failed"), is_terminating, text, machine)
+    template_hash = ((pod.metadata and pod.metadata.labels) or {}).get(TEMPLATE_HASH_LABEL, "")
+    is_ready = any(each.type == "Ready" and each.status == "True" for each in status.conditions or ())
+    has_exited = status.phase in ("Succeeded", "Failed")
+    return _PodObservation(has_exited, is_terminating, text, machine, template_hash, is_ready)

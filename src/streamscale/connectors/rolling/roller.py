@@ -15,12 +15,12 @@ from streamscale.buffers import Buffer
 from streamscale.checkpoint.versioning import decode_versioned, encode_versioned
 from streamscale.error_messages import get_error_message
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
+from streamscale.versions import ROLLED_FILE_FORMAT
 
 # Of the staged parts of one roll, which are in memory together.
 MAX_ROLL_BYTES = 64 << 20
 # Readers skip a directory that starts with "_".
 HIDDEN_DIRECTORY = "_streamscale"
-_FORMAT_VERSION = 1
 _MAX_ROLL_NUMBER = 10**10 - 1
 _READ_BATCH_SIZE = 32
 
@@ -64,7 +64,9 @@ class Roller:
     def stage_part(self, part: OutputPart, files: Mapping[str, Buffer]) -> None:
         name = _PartName(part.epoch, part.part_index, part.term_id)
         with self._explain_failure():
-            self._store.create(self._get_part_path(name), encode_versioned({"files": files}, _FORMAT_VERSION))
+            self._store.create(
+                self._get_part_path(name), encode_versioned({"files": files}, ROLLED_FILE_FORMAT.get_written_version())
+            )
 
     def claim_layout(self, name: str, layout: str) -> str:
         """Return the layout that the first caller with name has stored."""
@@ -99,7 +101,10 @@ class Roller:
                     return
                 successor = _build_plan(plan, sizes)
                 # The loop executes it, or that of a worker that has won the number.
-                self._store.create(self._get_plan_path(successor.number), encode_versioned(successor, _FORMAT_VERSION))
+                self._store.create(
+                    self._get_plan_path(successor.number),
+                    encode_versioned(successor, ROLLED_FILE_FORMAT.get_written_version()),
+                )
 
     def list_cursors(self) -> dict[str, int]:
         with self._explain_failure():
@@ -125,7 +130,9 @@ class Roller:
         try:
             for start in range(0, len(paths), _READ_BATCH_SIZE):
                 for data in self._store.map_reads(self._store.get, paths[start : start + _READ_BATCH_SIZE]):
-                    for directory, content in decode_versioned(data, _StagedPart, _FORMAT_VERSION).files.items():
+                    for directory, content in decode_versioned(
+                        data, _StagedPart, ROLLED_FILE_FORMAT.latest_version
+                    ).files.items():
                         chunks.setdefault(directory, []).append(content)
         except ObjectNotFoundError as error:
             if self._is_completed(plan):  # by another worker, meanwhile
@@ -168,7 +175,11 @@ class Roller:
 
     def _load_latest_plan(self) -> _Plan:
         latest = self._store.list_objects(f"{self._prefix}/plans", limit=1)
-        return decode_versioned(self._store.get(latest[0].path), _Plan, _FORMAT_VERSION) if latest else _Plan()
+        return (
+            decode_versioned(self._store.get(latest[0].path), _Plan, ROLLED_FILE_FORMAT.latest_version)
+            if latest
+            else _Plan()
+        )
 
     def _get_part_path(self, name: _PartName) -> str:
         return f"{self._prefix}/parts/{name}"

@@ -23,6 +23,7 @@ from streamscale.engine.state.sources import ByteSource, compute_checksums, crea
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, mix_integers
 from streamscale.storage.base import CorruptObjectError
+from streamscale.versions import SEGMENT_FORMAT
 
 # Requests that run concurrently add load on the store, but no latency.
 _EXTRA_REQUEST_COST_RATIO = 0.25
@@ -33,7 +34,7 @@ UNCHANGED = -1
 _UNCHANGED_REFERENCE = view_opaque(np.array([(0, UNCHANGED, 0, 0)], VALUE_REFERENCE))
 
 _MAGIC = b"SSSG"
-_VERSION = 3
+_VERSION = SEGMENT_FORMAT.latest_version
 # Magic, version, layout fingerprint, since_epoch, epoch, number of index entries.
 _HEADER = struct.Struct("<4sIQIII")
 # By version. Rows in which no value changed form their own class, because all of their references are equal.
@@ -85,8 +86,9 @@ def encode_segment(
     for is_included in draft.is_included.values():
         has_value |= is_included
 
-    entries = np.zeros(len(draft.key_groups), _INDEX_ENTRIES[_VERSION])
-    header = _HEADER.pack(_MAGIC, _VERSION, layout.fingerprint, draft.since_epoch, draft.epoch, len(entries))
+    version = SEGMENT_FORMAT.get_written_version()
+    entries = np.zeros(len(draft.key_groups), _INDEX_ENTRIES[version])
+    header = _HEADER.pack(_MAGIC, version, layout.fingerprint, draft.since_epoch, draft.epoch, len(entries))
     blocks = [b""] * len(entries)
     for class_index, is_member in enumerate([~has_value, has_value]):
         members, member_key_groups = records, row_key_groups

@@ -8,11 +8,19 @@ from contextlib import ExitStack, closing
 
 from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.autoscaler.samples import subtract_counters
-from streamscale.cluster.controller.election import LEADER_KEY, LeaderRecord
+from streamscale.cluster.controller.election import LeaderRecord
 from streamscale.cluster.controller.subscriptions import follow_summaries
 from streamscale.cluster.metadata.base import MetadataStore
 from streamscale.cluster.metadata.mirror import PrefixMirror
-from streamscale.cluster.records import JOB_PREFIX, SHARD_PREFIX, JobRecord, JobSummary, ShardLease, decode_record
+from streamscale.cluster.records import (
+    JOB_PREFIX,
+    LEADER_KEY,
+    SHARD_PREFIX,
+    JobRecord,
+    JobSummary,
+    ShardLease,
+    decode_record,
+)
 from streamscale.graph.assignment import get_node_ids
 from streamscale.scenario.model import Scenario
 from streamscale.transport.credentials import Credentials

@@ -11,7 +11,6 @@ import structlog
 from streamscale.cluster.clock_offset import ClockOffset
 from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.node_protocol import (
-    PROTOCOL_VERSION,
     AgentHello,
     Hello,
     NodeCommands,
@@ -23,6 +22,7 @@ from streamscale.cluster.node_protocol import (
 )
 from streamscale.protocol.worker import EpochDone
 from streamscale.transport.connection import Connection
+from streamscale.versions import get_cluster_version
 
 # A peer with this much unsent data, such as a paused controller, is disconnected.
 _MAX_BUFFERED_BYTES = 256 << 20
@@ -50,8 +50,8 @@ class InboundConnections:
 
     def handle_hello(self, connection: Connection, frame: bytearray) -> None:
         hello = _hello_decoder.decode(frame)
-        if hello.protocol_version != PROTOCOL_VERSION:
-            logger.error("refused a peer", protocol_version=hello.protocol_version, expected=PROTOCOL_VERSION)
+        if hello.protocol_version < (version := get_cluster_version()):  # A later build speaks this version too.
+            logger.error("refused a peer", protocol_version=hello.protocol_version, cluster_version=version)
             connection.close()
         elif isinstance(hello, AgentHello):
             self.drop_agent(hello.node_id, "the agent connected again")

@@ -11,6 +11,7 @@ import structlog
 
 from streamscale.checkpoint.garbage import GarbageCollector
 from streamscale.checkpoint.versioning import StoredFormatError
+from streamscale.cluster.version_sharing import inherit_cluster_version
 from streamscale.logs import configure_logging
 from streamscale.storage.base import StoreError
 from streamscale.storage.factory import open_store
@@ -40,6 +41,7 @@ async def supervise_collector(store_url: str, should_run: Callable[[], bool]) ->
 
 def collect_until_parent_exits(store_url: str) -> None:
     configure_logging("garbage-collector")
+    inherit_cluster_version()
     os.nice(_NICENESS)
     store, collector, delay_s = open_store(store_url), None, COLLECTION_INTERVAL_S
     # The parent writes nothing, so standard input becomes readable only when the parent's end closes.

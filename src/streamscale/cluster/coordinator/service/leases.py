@@ -23,6 +23,7 @@ from streamscale.cluster.records import (
     decode_record,
     encode_record,
 )
+from streamscale.versions import PROTOCOL_VERSION
 
 LEASE_TTL_S = 3.0
 # A coordinator that already has its share leaves a free shard to the others for this long.
@@ -79,6 +80,7 @@ class ShardLeases:
         self._free_since_s: dict[str, float] = {}
         self._unleased_since_s: dict[str, float] = {}  # by shard that a peer runs, while this coordinator could run it
         self._rebalance_at_s = 0.0
+        self._lease: Lease | None = None
 
     def notify_new_shard(self) -> None:
         self._changed.set()
@@ -100,6 +102,10 @@ class ShardLeases:
         self._on_change(self._running)
         self._changed.set()
 
+    def may_restart_shard(self, shard: str) -> bool:
+        """Return whether stop_shard would be followed at once by a new claim, at a time that suits the shard's jobs."""
+        return bool(self._lease and self._lease.is_confirmed()) and not self._should_delay_move(shard)
+
     def stop_shard(self, shard: str) -> None:
         """Run shard again only after a write has confirmed that its lease is still this coordinator's."""
         self._running.discard(shard)
@@ -109,7 +115,7 @@ class ShardLeases:
 
     async def run(self, address: str) -> None:
         """Register this coordinator at address, and hold its share of the shards."""
-        record = CoordinatorRecord(self._coordinator_id, address)
+        record = CoordinatorRecord(self._coordinator_id, address, PROTOCOL_VERSION)
         try:
             await self._coordinators.start()
             await self._leases.start()
@@ -127,7 +133,7 @@ class ShardLeases:
             self._leases.close()
 
     async def _hold_lease(self, lease: Lease, record: CoordinatorRecord, claim_after_s: float) -> None:
-        claim_at_s = time.monotonic() + claim_after_s
+        self._lease, claim_at_s = lease, time.monotonic() + claim_after_s
         try:
             key = COORDINATOR_PREFIX + record.coordinator_id
             await self._metadata.put(key, encode_record(record), lease_id=lease.id)

@@ -11,6 +11,7 @@ from pathlib import Path
 import structlog
 
 from streamscale.cluster.agent.store_monitor import StoreMonitor
+from streamscale.cluster.cluster_version import follow_cluster_version, join_cluster
 from streamscale.cluster.config import CoordinatorConfig
 from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.coordinator.recovery.liveness import CHECK_INTERVAL_S, MAX_SILENCE_TIMEOUT_S
@@ -33,6 +34,7 @@ from streamscale.storage.factory import open_store
 from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import Credentials, load_credentials
 from streamscale.transport.endpoints import connect, listen
+from streamscale.versions import LOG_FORMAT
 
 _TICKS_PER_S = round(1 / CHECK_INTERVAL_S)
 _STORE_PROBE_TIMEOUT_S = 2.0
@@ -40,6 +42,7 @@ _ABANDONED_CLAIM_TIMEOUT_S = 5.0
 # A shard's jobs wait this long for the last checkpoint of the slowest, and as long again for the shard to move.
 _HANDOVER_TIMEOUT_S = 2.0
 _HANDOVER_POLL_INTERVAL_S = 0.02
+_TERM_RENEWAL_INTERVAL_S = 5.0
 
 logger = structlog.get_logger()
 
@@ -50,6 +53,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
     store = open_store(config.access.store_url)
     metadata = open_metadata_store(config.access.metadata_url, credentials)
     try:
+        await join_cluster(metadata)
         is_verified = await _verify_store(metadata, store)
         service = _Service(config, store, metadata, credentials)
         if not is_verified:
@@ -83,6 +87,7 @@ class _Service:
         self, config: CoordinatorConfig, store: ObjectStore, metadata: MetadataStore, credentials: Credentials
     ) -> None:
         self._credentials = credentials
+        self._metadata = metadata
         self._config = config
         self._get_time_s = SteadyClock().get_time_s
         self._core = CoordinatorCore(self._get_time_s(), time.time)
@@ -106,6 +111,7 @@ class _Service:
             lambda shard: self._prepare_handover([shard]),
         )
         self._runners: dict[str, tuple[ShardRunner, asyncio.Task[None]]] = {}
+        self._log_formats: dict[str, int] = {}  # by shard: the written version when its runner started
         self._tasks = asyncio.TaskGroup()
 
     def defer_store_verification(self) -> None:
@@ -126,6 +132,8 @@ class _Service:
             await self._records.mirror.start()
             async with self._tasks as tasks:
                 tasks.create_task(self._leases.run(format_address(access.advertise_host, listener.port)))
+                tasks.create_task(follow_cluster_version(self._metadata))
+                tasks.create_task(self._renew_outdated_terms())
                 tasks.create_task(self._run_ticks())
                 tasks.create_task(self._confirm_store_faults())
                 tasks.create_task(self._peers.run(self._leases.list_peer_addresses))
@@ -146,6 +154,17 @@ class _Service:
         await self._prepare_handover(list(self._runners))
         assert main_task is not None
         main_task.cancel()
+
+    async def _renew_outdated_terms(self) -> None:
+        """All entries of a term have one format, so a new format begins with a handover to this same coordinator."""
+        while True:
+            await asyncio.sleep(_TERM_RENEWAL_INTERVAL_S)
+            for shard in self._runners:
+                is_outdated = self._log_formats[shard] < LOG_FORMAT.get_written_version()
+                if is_outdated and self._leases.may_restart_shard(shard):
+                    await self._prepare_handover([shard])
+                    self._leases.stop_shard(shard)
+                    break
 
     async def _prepare_handover(self, shards: list[str]) -> None:
         deadline_s = self._get_time_s() + _HANDOVER_TIMEOUT_S
@@ -196,6 +215,7 @@ class _Service:
             self._core.remove_shard(shard)
         for shard in (shards & self._core.job_names.keys()) - self._runners.keys():
             runner = ShardRunner(self._environment, shard)
+            self._log_formats[shard] = LOG_FORMAT.get_written_version()
             self._runners[shard] = (runner, self._tasks.create_task(self._run_shard(shard, runner)))
 
     async def _run_shard(self, shard: str, runner: ShardRunner) -> None:
