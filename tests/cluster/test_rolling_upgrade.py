@@ -1,7 +1,6 @@
 """Roles change between two builds, one at a time, while a job runs."""
 
 import os
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -11,10 +10,9 @@ import pytest
 
 from streamscale import versions
 from streamscale.checkpoint.versioning import decode_header
-from streamscale.cluster.config import AgentConfig, NodeSize, PoolProviderConfig
-from streamscale.cluster.processes import LaunchSpec, RoleProcess
+from streamscale.cluster.config import NodeSize, PoolProviderConfig
 from streamscale.scheduler.demand import GroupDemand
-from tests.support.builds import NEXT_PROTOCOL_VERSION, create_next_build, select_build
+from tests.support.builds import NEXT_PROTOCOL_VERSION, create_next_build, restart_role, select_build, start_pool_agent
 from tests.support.cluster import CountingJob, rescale_and_wait, start_cluster, verify_counts, wait_for_state
 from tests.support.waiting import wait_until
 
@@ -30,28 +28,15 @@ class UpgradedCluster:
     def __init__(self, cluster):
         self._cluster, self.job = cluster, CountingJob(cluster)
         self.client, self._store = self.job.client, cluster.directory.root / "store"
-        self.roles = {"controller": cluster.controllers, "coordinator": cluster.coordinators, "agent": []}
-        for name in ("agent-0", "agent-1", "agent-2"):
-            directory, size = str(cluster.directory.nodes / name), NodeSize(slot_count=1)
-            config = AgentConfig(
-                access=cluster.access, node_id=name, data_directory=directory, size=size, drain_timeout_s=25
-            )
-            self.roles["agent"].append(RoleProcess(cluster.directory, name, LaunchSpec(config)))
-            self.roles["agent"][-1].start()
+        agents = [start_pool_agent(cluster, f"agent-{index}", NodeSize(slot_count=1)) for index in range(3)]
+        self.roles = {"controller": cluster.controllers, "coordinator": cluster.coordinators, "agent": agents}
         demand = {"events": GroupDemand(1, 0.3), "count": GroupDemand(2, 1.2)}
         self.job.submit(initial_demand=demand, settings_patch={"policy": "static"})
         self.job.log.set_rate(500)
         wait_for_state(self.client, self.job.name)
 
     def restart_role(self, process, environment, **changes):
-        """As a service manager does. Return once the role has registered and the job has committed again."""
-        offset = len(process.log_path.read_text())
-        if pid := process.get_pid():
-            os.kill(pid, signal.SIGTERM)
-        wait_until(lambda: not process.is_running(), description=f"the exit of {process.name}")
-        spec = LaunchSpec(msgspec.structs.replace(process.spec.config, **changes))
-        RoleProcess(self._cluster.directory, process.name, spec, environment).start()
-        wait_until(lambda: '"joined the cluster"' in process.log_path.read_text()[offset:], description="the start")
+        restart_role(self._cluster, process, environment, **changes)
         self.wait_for_commit()
 
     def wait_for_commit(self):

@@ -2,10 +2,16 @@
 
 import os
 import shutil
+import signal
 from pathlib import Path
+
+from msgspec.structs import replace
 
 import streamscale
 from streamscale import versions
+from streamscale.cluster.config import AgentConfig
+from streamscale.cluster.processes import LaunchSpec, RoleProcess
+from tests.support.waiting import wait_until
 
 NEXT_PROTOCOL_VERSION = versions.PROTOCOL_VERSION + 1
 
@@ -41,3 +47,23 @@ def select_build(environment, build_directory):
     """Return environment for a process that runs the build in build_directory."""
     paths = [str(build_directory), environment.get("PYTHONPATH", os.environ.get("PYTHONPATH"))]
     return {**environment, "PYTHONPATH": os.pathsep.join(filter(None, paths))}
+
+
+def start_pool_agent(cluster, name, size):
+    """Return the RoleProcess of a new agent that drains after SIGTERM, as one that a service manager starts does."""
+    directory = str(cluster.directory.nodes / name)
+    config = AgentConfig(access=cluster.access, node_id=name, data_directory=directory, size=size, drain_timeout_s=25)
+    process = RoleProcess(cluster.directory, name, LaunchSpec(config), cluster.options.environment)
+    process.start()
+    return process
+
+
+def restart_role(cluster, process, environment, **config_changes):
+    """Stop process with SIGTERM, start it with environment, and return once it has joined the cluster."""
+    offset = len(process.log_path.read_text())
+    if pid := process.get_pid():
+        os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: not process.is_running(), description=f"the exit of {process.name}")
+    spec = LaunchSpec(replace(process.spec.config, **config_changes))
+    RoleProcess(cluster.directory, process.name, spec, environment).start()
+    wait_until(lambda: '"joined the cluster"' in process.log_path.read_text()[offset:], description="the start")

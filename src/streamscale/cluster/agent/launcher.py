@@ -1,7 +1,6 @@
 """Creates worker processes: their directories, programs and configuration."""
 
 import asyncio
-import os
 import secrets
 import shutil
 from collections.abc import Callable
