@@ -122,6 +122,17 @@ def test_drop_state_that_stays_in_the_file_drops_once(fleet):
     assert count_next_event() == 2
 
 
+def test_finished_job_stays_finished(fleet):
+    job = fleet.add_job("counter")
+    job.log.append_events(1000)
+    code = (fleet.path / "counter.py").read_text().replace("job = Job(", "EventSource.is_bounded = True\njob = Job(")
+    (fleet.path / "counter.py").write_text(code)
+    fleet.apply_fleet()
+    wait_for_state(fleet.client, "counter", "finished")
+    assert fleet.apply_fleet() == {}
+    job.verify_output()
+
+
 def test_job_that_reads_a_file_while_it_loads_is_upgraded_only_with_that_file(fleet):
     fleet.add_job("counter")
     append_code(fleet, "counter", "RATES = open('rates.txt').read()")

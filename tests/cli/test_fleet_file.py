@@ -60,6 +60,7 @@ def test_keys_are_the_options_of_submit(tmp_path, content):
         ("paused = 'yes'", "paused: Expected `bool`"),
         ("bounds = {count = 3}", "bounds: 'count=3' is not OPERATOR=MIN:MAX"),
         ("parameters = {a = [1]}", "parameters: expected a string or a number"),
+        ("parameters = {'a=b' = 1}", "parameters: name 'a=b' contains '='"),
         ("no_scale_down = [['1:00']]", "no_scale_down: expected 2 arguments"),
         ("no_scale_down = [['1:00', 'noon']]", "no_scale_down: time 'noon' must be HH:MM"),
         ("no_scale_down = [['1:00', '2:00']]\ntime_zone = 'Mars'", "time_zone: "),

@@ -11,6 +11,7 @@ from streamscale.storage.factory import open_store
 from tests.compatibility.stored_job import EVENT_INTERVAL_MS, KEY_COUNT, WINDOW_SIZE_S
 from tests.compatibility.write_archive import ARCHIVE_DIRECTORY, STORED_EVENT_COUNT, STORED_PARALLELISM
 from tests.support.cluster import OutputReader, rescale_and_wait, start_cluster, wait_for_state
+from tests.support.fleets import FleetDirectory
 from tests.support.waiting import wait_until
 
 KEYS = sorted(f"key-{index}" for index in range(KEY_COUNT))
@@ -50,6 +51,19 @@ def test_job_resumes_with_its_state_timers_output_and_history(cluster_directory)
     count = WINDOW_MS // EVENT_INTERVAL_MS // KEY_COUNT
     expected_results = [(index * WINDOW_MS, key, count) for index in range(window_count) for key in KEYS]
     assert results[: len(expected_results)] == expected_results
+
+
+def test_fleet_file_adopts_a_stored_job_without_a_new_version(cluster_directory, tmp_path):
+    with start_cluster(cluster_directory.parent, coordinator_count=0) as cluster:
+        fleet = FleetDirectory(cluster, tmp_path / "fleet")
+        stored, [declaration] = fleet.client.get_submission("stored"), fleet.client.list_declarations()
+        (fleet.path / stored.program.file_name).write_text(stored.program.source_code)
+        keys = {"checkpoint_interval_s": declaration.options.checkpoint_interval_s, "paused": True}
+        fleet.tables["stored"] = {"file": stored.program.file_name, "parameters": stored.program.parameters, **keys}
+        assert fleet.apply_fleet() == {}
+        fleet.tables["stored"]["paused"] = False
+        assert fleet.apply_fleet() == {"stored": "configure"}
+        assert fleet.client.get_submission("stored") == stored
 
 
 def test_learned_policy_state_loads(cluster_directory):

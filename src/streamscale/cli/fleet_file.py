@@ -151,6 +151,8 @@ def _find_invalid_key(defaults: dict[str, Any], values: dict[str, Any]) -> str:
 def _list_items(value: object) -> list[object]:
     """Return one item for each occurrence of the option."""
     if isinstance(value, dict):
+        if names := [name for name in value if "=" in name]:
+            raise InvalidInputError(f"name {names[0]!r} contains '='")
         return [f"{name}={_format_scalar(item)}" for name, item in value.items()]
     return value if isinstance(value, list) else [value]
 

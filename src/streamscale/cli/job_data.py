@@ -17,7 +17,7 @@ from streamscale.cluster.store_reads import (
 )
 
 _RETRY_INTERVAL_S = 0.5
-_MAX_FAILURE_COUNT = 30  # of consecutive attempts that are interrupted within _SHORT_ATTEMPT_S
+_MAX_FAILURE_COUNT = 30  # of consecutive attempts without output, each shorter than _SHORT_ATTEMPT_S
 _SHORT_ATTEMPT_S = 10.0
 
 
@@ -32,6 +32,7 @@ def read_job_data(client: ClusterClient, name: str, request: ReadRequest) -> Ite
         try:
             for frame in client.stream_frames(name, request):
                 if isinstance(frame, OutputPart) and isinstance(request, OutputRequest):
+                    failure_count = 0
                     count = request.last_epoch_part_count * (frame.epoch == request.last_epoch) + 1
                     request = replace(
                         request, job_id=detail.job_id, last_epoch=frame.epoch, last_epoch_part_count=count

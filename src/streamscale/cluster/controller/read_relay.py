@@ -18,6 +18,7 @@ from streamscale.cluster.store_reads import FRAME_HEADER, HEARTBEAT_INTERVAL_S, 
 MAX_READ_COUNT = 32
 MAX_READ_COUNT_PER_TEAM = 8
 ACCESS_CHECK_INTERVAL_S = 2.0
+_MAX_WRITE_BYTES = 1 << 20
 _WRITE_TIMEOUT_S = 60.0  # a client that reads nothing for longer continues with another request
 
 
@@ -62,17 +63,20 @@ class ReadRelay:
 async def _copy_frames(
     source: asyncio.StreamReader, response: web.StreamResponse, has_access: Callable[[], Awaitable[bool]]
 ) -> None:
-    checked_at_s = time.monotonic()
+    checked_at_s, remaining_bytes = time.monotonic(), 0  # of the current frame, which can be a whole key group
     while True:
-        try:
-            header = await asyncio.wait_for(source.readexactly(FRAME_HEADER.size), HEARTBEAT_INTERVAL_S)
-        except TimeoutError:
-            frame = encode_frame(Heartbeat())  # The process is starting.
+        if remaining_bytes:
+            data = await source.readexactly(min(remaining_bytes, _MAX_WRITE_BYTES))
+            remaining_bytes -= len(data)
         else:
-            frame = header + await source.readexactly(*FRAME_HEADER.unpack(header))
+            try:
+                data = await asyncio.wait_for(source.readexactly(FRAME_HEADER.size), HEARTBEAT_INTERVAL_S)
+                [remaining_bytes] = FRAME_HEADER.unpack(data)
+            except TimeoutError:
+                data = encode_frame(Heartbeat())  # The process is starting.
         if time.monotonic() - checked_at_s >= ACCESS_CHECK_INTERVAL_S:
             if not await has_access():
                 return
             checked_at_s = time.monotonic()
         async with asyncio.timeout(_WRITE_TIMEOUT_S):
-            await response.write(frame)
+            await response.write(data)
