@@ -56,13 +56,12 @@ class CriticalPath:
         """Add the step's time and its wait. Return the index of what it waited for, and whether that is a queue."""
         steps, group, epoch = self._steps, self._groups[step.operator], int(step.epoch)
         times_s[group, "CPU, queued" if is_queued else "CPU"] += step.cpu_s
-        times_s[group, "no core"] += step.start_s - step.cpu_s
+        times_s[group, "lent values"] += step.value_wait_s
+        times_s[group, "no core"] += step.start_s - step.cpu_s - step.value_wait_s
         previous = self._by_worker.get((step.address, epoch - 1))
         previous_age_s = np.inf if previous is None else step.time_s - steps.time_s[previous]
         age_s = min(previous_age_s, step.command_s, step.input_s, step.transfer_s)
-        ready_age_s = min(age_s, max(step.values_s, step.start_s))
-        times_s[group, "lent values"] += age_s - ready_age_s
-        times_s[group, "between tasks"] += ready_age_s - step.start_s
+        times_s[group, "between tasks"] += age_s - step.start_s
         time_s = step.time_s - age_s
         if age_s == previous_age_s:
             return previous, True

@@ -15,7 +15,7 @@ from streamscale.scenario.bench.wrapping import wrap_on_import
 
 DIRECTORY_VARIABLE = "TRACE_DIRECTORY"
 FLUSH_INTERVAL_S = 4.0
-EPOCH_TIME_NAMES = ("start_s", "command_s", "input_s", "transfer_s", "values_s")
+EPOCH_TIME_NAMES = ("start_s", "command_s", "input_s", "transfer_s")
 MAX_AGE_S = 60.0
 PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 
@@ -96,6 +96,8 @@ def trace_task(process_task):
                 operator_s=totals["operator_s"] - operator_s,
                 record_count=totals["record_count"] - record_count,
             )
+        fields = worker.epochs[command.epoch]
+        fields["value_wait_s"] = fields.get("value_wait_s", 0.0) + attempt._timer.download_wait_s
         _trace_epoch(task.epoch, index, start_s, arrival_s, cpu_s, totals["record_count"] - record_count)
         worker.flush_if_due()
 
@@ -118,7 +120,10 @@ def _trace_epoch(epoch, operator_index, start_s, arrival_s, cpu_s, record_count)
             epoch=epoch.command.epoch,
             address=_hash_address(epoch.plan.addresses[worker.slot]),
             sender=fields.get("sender", 0),
-            **{name: fields.get(name, 0) for name in ("operator", "cpu_s", "record_count", "read_bytes")},
+            **{
+                name: fields.get(name, 0)
+                for name in ("operator", "cpu_s", "value_wait_s", "record_count", "read_bytes")
+            },
             **ages_s,
         )
 
@@ -170,12 +175,6 @@ def record_arrival(_result, _network, message, *_):
 
 def record_command(_result, _attempt, command):
     worker.epochs[command.epoch]["command_s"] = time.time()
-
-
-def record_value_reads(reads, _environment, _index, epoch, *_):
-    fields = worker.epochs[epoch]
-    for read in reads:
-        read.add_done_callback(lambda _: fields.update(values_s=time.time()))
 
 
 def record_read_bytes(content, *_):
@@ -245,7 +244,6 @@ HOOKS = {
         "Attempt._process_task": trace_task,
         "Attempt.start_epoch": call_after(record_command),
     },
-    "streamscale.engine.worker.lookahead": {"_request_values": call_after(record_value_reads)},
     "streamscale.engine.exchange.value_reads": {"ValueClient.read_values": call_after(record_read_bytes)},
     "streamscale.engine.worker.slot_budget": {"SlotBudget.charge_busy_time": call_after(record_budget_wait)},
     "streamscale.engine.exchange.peers": {"PeerNetwork._receive_message": call_after(record_arrival)},

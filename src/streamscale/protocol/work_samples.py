@@ -20,7 +20,7 @@ class WorkSample(NamedTuple):
     epoch: int  # the one that the worker has just finished
     busy_s: float  # wall-clock time, so it includes what the host and other threads took
     record_count: float  # summed over the group's operators
-    read_wait_s: float  # idle with input, for borrowed values
+    read_wait_s: float  # within tasks, for values that are not local
     # The time for sending or receiving loans, and their key groups. Likewise for returns.
     loan_s: float
     loan_count: float

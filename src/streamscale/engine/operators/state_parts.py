@@ -1,4 +1,4 @@
-"""Divides a batch by key, so that an operator holds a bounded part of its stored values in memory at a time."""
+"""Divides a batch by key, so that an operator needs only a part of its stored values at a time."""
 
 from collections.abc import Iterator
 
@@ -7,8 +7,19 @@ import numpy as np
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import compute_identities
 from streamscale.engine.state.values import split_by_size
+from streamscale.graph.assignment import KeyGroupMask
+from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.records.grouping import group_identities
 from streamscale.records.ordering import OrderedBatch
+
+
+def split_by_ownership(records: OrderedBatch, operator_index: int, own_key_groups: KeyGroupMask) -> list[OrderedBatch]:
+    """Return the records of own_key_groups first. The values of the others arrive while those are processed."""
+    is_own = own_key_groups.take(get_key_groups(hash_keys(records.batch.keys)[0], len(own_key_groups)))
+    if is_own.all() or not is_own.any():
+        return [records]
+    parts = (records.batch.take(np.flatnonzero(is_selected)) for is_selected in (is_own, ~is_own))
+    return [records.order_output(part, operator_index) for part in parts]
 
 
 def split_by_state_size(

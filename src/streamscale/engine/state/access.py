@@ -87,7 +87,7 @@ class StateAccess:
         return futures
 
     def take_download_wait_s(self) -> float:
-        """Return how long reads have waited for the checkpoint store since the previous call."""
+        """Return how long reads have waited for the checkpoint store or a lender since the previous call."""
         wait_s, self._background.download_wait_s = self._background.download_wait_s, 0.0
         return wait_s
 

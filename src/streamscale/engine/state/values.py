@@ -241,7 +241,8 @@ class ValueLog:
         """Return the local references. An earlier copy can be of a past loan, so its failure means nothing."""
         earlier = {copy.completion for copy in self._copies.values()}
         while completions := self.request_borrowed_values(rows, references):
-            completed = wait(completions).done
+            with self._background.measure_download_wait():
+                completed = wait(completions).done
             for key in [key for key, copy in self._copies.items() if copy.completion in completed]:
                 self._finish_copy(key)
             for completion in completed - earlier:

@@ -247,16 +247,14 @@ class Attempt:
         background_due_s = self._run_background_work()
         start_s = time.monotonic()
         processed_at_s, self._processed_at_s = self._processed_at_s, None
-        self._sampler.end_wait(start_s)
         if start_s < self._timer.resume_at_s:
             return min(background_due_s, self._timer.resume_at_s)
         if not self._environment.setups.are_finished(self.plan.operators):
             return background_due_s
-        blocked_indexes = list_blocked_operators(self._environment, self.tasks)
+        blocked_indexes, borrowing_indexes = list_blocked_operators(self._environment, self.tasks)
         if start_s >= self._publisher.due_time_s:
             self._publish_next(start_s)
-        elif (task := self.tasks.pop_ready(start_s, blocked_indexes)) is None:
-            self._start_wait(blocked_indexes, start_s)
+        elif (task := self.tasks.pop_ready(start_s, blocked_indexes, borrowing_indexes)) is None:
             return min(background_due_s, self._publisher.due_time_s)
         elif isinstance(task, SendTransfersTask):
             self._shifter.send_transfers(task)
@@ -365,7 +363,8 @@ class Attempt:
         else:
             step = self._executor.process_task(task)
             work_s = self._timer.finish_task() if is_measured else 0.0
-            epoch.done.download_wait_s += self._timer.download_wait_s
+            if self._timer.download_wait_s and not task.lacks_borrowed_values:
+                epoch.done.download_wait_s += self._timer.download_wait_s
             elapsed_s = max(time.monotonic() - start_s, 1e-9)
             firing_fraction, search_fraction = step.firing_s / elapsed_s, step.search_s / elapsed_s
             epoch.add_work((1 - firing_fraction - search_fraction) * work_s, plan.origin_shares)
@@ -389,16 +388,11 @@ class Attempt:
             self._publishing_s.clear()
             self._executor.finish_epoch(epoch)
 
-    def _start_wait(self, blocked_indexes: list[int], now_s: float) -> None:
-        for index in blocked_indexes:
-            if index in self.plan.operators and self._environment.stores[index].has_borrowed_values():
-                self._sampler.start_wait(self.plan.operators[index].group, now_s)
-
     def _sample_task(self, sampler: WorkSampler, group: str, record_count: int) -> None:
-        """A wait for the slot budget is part of the task that has just ended, and one for a restore is not."""
+        """A wait for the slot budget is part of the task that has just ended, and one for values is not."""
         timer = self._timer
         busy_s = max(time.monotonic(), timer.resume_at_s) - timer.started_at_s - timer.download_wait_s
-        sampler.add_work(group, max(0.0, busy_s), record_count)
+        sampler.add_work(group, max(0.0, busy_s), record_count, timer.download_wait_s)
 
     def _report_lost_output(self) -> None:
         if self._publisher.lost_since_s < math.inf:

@@ -13,7 +13,7 @@ from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.sink import SinkOperator
-from streamscale.engine.operators.state_parts import split_by_state_size
+from streamscale.engine.operators.state_parts import split_by_ownership, split_by_state_size
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.publishing.publisher_group import PublisherGroup
@@ -163,7 +163,7 @@ class Executor:
         if isinstance(operator, Operator):
             token = fan_out_check.set(check_fan_out)
             try:
-                output = self._run_operator(operator, records, epoch, step)
+                output = self._run_operator(operator, records, task, step)
             finally:
                 fan_out_check.reset(token)
         else:
@@ -274,9 +274,9 @@ class Executor:
         return records
 
     def _run_operator(
-        self, operator: Operator, records: OrderedBatch | None, epoch: Epoch, step: OperatorStep
+        self, operator: Operator, records: OrderedBatch | None, task: ProcessTask, step: OperatorStep
     ) -> OrderedBatch | None:
-        index, generation = step.operator_index, epoch.command.generation
+        index, epoch, generation = step.operator_index, task.epoch, task.epoch.command.generation
         if isinstance(operator, StatefulOperator):
             operator.store.begin_epoch(epoch.command.epoch)
             if epoch.command.epoch == epoch.command.initial_epoch:
@@ -303,7 +303,7 @@ class Executor:
 
         step.count_calls = count_records
         if isinstance(operator, StatefulOperator):
-            output = self._process_in_parts(operator, records, epoch, step)
+            output = self._process_in_parts(operator, records, task, step)
         else:
             output = operator.process_records(records, step)
         step.count_calls = None
@@ -311,11 +311,14 @@ class Executor:
         return output
 
     def _process_in_parts(
-        self, operator: StatefulOperator, records: OrderedBatch, epoch: Epoch, step: OperatorStep
+        self, operator: StatefulOperator, records: OrderedBatch, task: ProcessTask, step: OperatorStep
     ) -> OrderedBatch | None:
-        index, outputs = step.operator_index, []
+        index, epoch, outputs = step.operator_index, task.epoch, []
+        own_key_groups = epoch.plan.operators[index].assigned
+        batches = split_by_ownership(records, index, own_key_groups) if task.lacks_borrowed_values else [records]
+        max_bytes = self._environment.memory_budget.state_part_bytes
         operator.max_written_bytes = 0
-        for part in split_by_state_size(operator, records, index, self._environment.memory_budget.state_part_bytes):
+        for part in (part for each in batches for part in split_by_state_size(operator, each, index, max_bytes)):
             outputs.append(operator.process_records(part, step))
             step.loop_start_count += len(part)
         if operator.max_written_bytes:

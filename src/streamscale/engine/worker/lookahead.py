@@ -1,4 +1,4 @@
-"""During a restore, requests the values of each epoch once its input has arrived, so that no task waits for a read."""
+"""Requests each epoch's values that are not local once its input has arrived, so that no task waits for a read."""
 
 from concurrent.futures import Future
 from typing import Any
@@ -11,9 +11,13 @@ from streamscale.engine.worker.tasks import Inbox, TaskQueue
 from streamscale.records.batch import Batch, concatenate_batches
 
 
-def list_blocked_operators(environment: WorkerEnvironment, tasks: TaskQueue) -> list[int]:
-    """Start the reads of new input. Return the indexes of the operators whose next epoch lacks rows or values."""
-    blocked_indexes = []
+def list_blocked_operators(environment: WorkerEnvironment, tasks: TaskQueue) -> tuple[list[int], list[int]]:
+    """Start the reads of new input, and return the indexes of the operators whose next epoch lacks rows or values.
+
+    The second list has those that lack only borrowed values. They can start with the records of their own key groups.
+    """
+    blocked_indexes: list[int] = []
+    borrowing_indexes: list[int] = []
     for index, store in environment.stores.items():
         if store.is_loading:
             blocked_indexes.append(index)
@@ -25,8 +29,8 @@ def list_blocked_operators(environment: WorkerEnvironment, tasks: TaskQueue) -> 
             while pending_reads and pending_reads[-1].done():
                 pending_reads.pop()
             if pending_reads:
-                blocked_indexes.append(index)
-    return blocked_indexes
+                (blocked_indexes if store.is_downloading else borrowing_indexes).append(index)
+    return blocked_indexes, borrowing_indexes
 
 
 def _request_values(environment: WorkerEnvironment, index: int, epoch: int, inbox: Inbox) -> list[Future[Any]]:

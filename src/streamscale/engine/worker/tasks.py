@@ -71,6 +71,7 @@ class Inbox:
 class ProcessTask:
     operator_index: int
     epoch: Epoch
+    lacks_borrowed_values: bool = False  # when it starts
 
 
 @dataclass(slots=True)
@@ -218,7 +219,10 @@ class TaskQueue:
             inbox.handover_chunks += message.chunks
             inbox.handover_watermark = max(inbox.handover_watermark, message.in_band_watermark)
 
-    def pop_ready(self, now_s: float, blocked_indexes: Container[int]) -> Task | None:
+    def pop_ready(
+        self, now_s: float, blocked_indexes: Container[int], borrowing_indexes: Container[int]
+    ) -> Task | None:
+        """See list_blocked_operators. An operator that may have to wait for a lender runs only if no other can."""
         for call_queue in self._call_queues.values():
             if call_queue and (call_queue[0].calls is None or call_queue[0].calls.future.done()):
                 return call_queue.popleft()
@@ -229,7 +233,11 @@ class TaskQueue:
         ]
         if not ready:
             return None
-        first = min(ready, key=_get_priority)
+        first = min(
+            [task for task in ready if task.operator_index not in borrowing_indexes] or ready, key=_get_priority
+        )
+        if isinstance(first, ProcessTask):
+            first.lacks_borrowed_values = first.operator_index in borrowing_indexes
         return self._queues[first.operator_index].popleft()
 
     def _is_ready(self, task: Task, now_s: float) -> bool:

@@ -16,19 +16,9 @@ class WorkSampler:
         }
         # By forward group: the fields of WorkSample that follow its identity.
         self._sums: dict[str, list[float]] = {}
-        self._wait: tuple[str, float] | None = None  # the group, and the monotonic start time
 
-    def add_work(self, group: str, busy_s: float, record_count: int) -> None:
-        self._add_values(group, busy_s, record_count, 0, 0, 0, 0, 0)
-
-    def start_wait(self, group: str, now_s: float) -> None:
-        """The worker is idle, although group has input, because borrowed values have not arrived."""
-        self._wait = group, now_s
-
-    def end_wait(self, now_s: float) -> None:
-        if wait := self._wait:
-            self._wait = None
-            self._add_values(wait[0], 0, 0, now_s - wait[1], 0, 0, 0, 0)
+    def add_work(self, group: str, busy_s: float, record_count: int, read_wait_s: float) -> None:
+        self._add_values(group, busy_s, record_count, read_wait_s, 0, 0, 0, 0)
 
     def add_transfers(self, group: str, loan_s: float, loan_count: int, return_s: float, return_count: int) -> None:
         self._add_values(group, 0, 0, 0, loan_s, loan_count, return_s, return_count)
