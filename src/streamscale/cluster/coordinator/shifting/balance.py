@@ -19,7 +19,7 @@ MIN_OVERLOAD = 0.8
 # An overloaded worker is relieved to the level that all of the group's workers would share, but no further than this.
 _MIN_LEVEL = 0.65
 # A smaller excess over the level is mostly noise. To follow it costs more in transfers and reads than it gains.
-_OVERLOAD_MARGIN = 0.1
+_OVERLOAD_MARGIN = 0.12
 # The smallest difference in load that is worth a transfer.
 _MIN_EXCESS = 0.04
 # Receivers may exceed the level by this much, so that a few of them suffice.

@@ -13,7 +13,7 @@ from streamscale.protocol.work_samples import decode_samples
 Floats = NDArray[np.float64]
 
 # The time constants of the recent and the lasting averages. A host's slow periods last from seconds to minutes.
-_HORIZONS_S = np.array([[1.0], [4.0]])
+_HORIZONS_S = np.array([[1.5], [5.0]])
 _RECENT, _LASTING = 0, 1
 _TRANSFER_HORIZON_S = 30.0
 # The first samples of an attempt include cold caches, and too few records.
@@ -36,6 +36,8 @@ class WorkerCosts:
         slot_indexes = {slot: index for index, slot in enumerate(sorted(assignment.get_slots()))}
         self.slots = list(slot_indexes)
         self.member_slots = np.array([slot_indexes[slot] for slots in members for slot in slots])
+        self.node_ids = sorted({slot.node_id for slot in self.slots})
+        self.slot_nodes = np.searchsorted(self.node_ids, [slot.node_id for slot in self.slots])  # indexes into node_ids
         self._bounds = np.cumsum([0, *map(len, members)])
         self._member_groups = np.repeat(np.arange(len(members)), np.diff(self._bounds))
         self._generation = assignment.generation
@@ -137,6 +139,6 @@ class WorkerCosts:
     def _compute_excess_deviations_s(self) -> Floats:
         counts = np.maximum(self._record_counts[_LASTING], 1e-9)
         deviations_s = np.sqrt(np.maximum(0, self._square_sums / counts - (self._busy_s[_LASTING] / counts) ** 2))
-        medians_s = [np.quantile(each, 0.5, method="lower") for each in np.split(deviations_s, self._bounds[1:-1])]
+        medians_s = [np.sort(each)[(len(each) - 1) // 2] for each in np.split(deviations_s, self._bounds[1:-1])]
         excesses_s: Floats = np.maximum(0, deviations_s - np.take(medians_s, self._member_groups))
         return excesses_s

@@ -250,11 +250,9 @@ class ShiftPlanner:
     def _get_free_bytes(self) -> Floats:
         """Return, by slot, how much more state it may borrow."""
         nodes, costs = self._context.nodes, self._costs
-        resources = {
-            each: nodes.get_free_resources(each) for each in {slot.node_id for slot in costs.slots} if each in nodes
-        }
-        slot_bytes = {node_id: each.free_disk_bytes / each.slot_count for node_id, each in resources.items()}
-        free_bytes: Floats = _FREE_DISK_FRACTION * np.array([slot_bytes.get(slot.node_id, 0.0) for slot in costs.slots])
+        resources = [nodes.get_free_resources(each) if each in nodes else None for each in costs.node_ids]
+        slot_bytes = [each.free_disk_bytes / each.slot_count if each else 0.0 for each in resources]
+        free_bytes: Floats = _FREE_DISK_FRACTION * np.take(slot_bytes, costs.slot_nodes)
         for index, loans in enumerate(self._loans.values()):
             lent, slots = loans.lent_key_groups, costs.member_slots[costs.get_members(index)]
             free_bytes[slots] -= np.bincount(loans.holders[lent], loans.state_bytes[lent], loans.worker_count)
