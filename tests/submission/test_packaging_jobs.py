@@ -51,7 +51,7 @@ def import_later():
     import lazy
 name = sibling.A + shared_code.B + (Path(__file__).parent / "data" / "c.txt").read_text() + Path("d.txt").read_text()
 """
-    name, _, program = package_files(shipped | others, setup, included_paths=["extra"])
+    name, _, program, _ = package_files(shipped | others, setup, included_paths=["extra"])
     assert set(program.files) == {path.partition("/")[2] for path in shipped}
     for directory in ("project", "library"):
         shutil.rmtree(tmp_path / directory)

@@ -2,21 +2,22 @@
 
 import json
 import re
-import shutil
 from importlib.resources import files
 
 import msgspec
-import pytest
 from msgspec.structs import replace
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from streamscale.autoscaler.decision import Headroom, Hold
 from streamscale.cluster.api import SavingBasis
 from streamscale.cluster.viewer_token import format_dashboard_url
 from streamscale.flink_report.fleet import FleetReport, write_fleet_report
 from streamscale.redaction import mark_private
+from tests.support.browser import count_overflowing_elements, page  # noqa: F401
 from tests.support.cluster import run_command, start_cluster
 from tests.support.reported_jobs import build_report
+
+# ruff: noqa: F811
 
 MARKUP = "</script><img src=x onerror=alert(1)> $style"
 JOB_COUNT = 4000
@@ -30,26 +31,6 @@ name = "job"
 sources = [{{ name = "events", peak_rate = 1000 }}]
 operators = [{{ name = "output", kind = "sink", inputs = [{{ from = "events", partitioning = "hash" }}] }}]
 """
-
-
-@pytest.fixture
-def page():
-    """A page that fails the test on a script error or a violation of the content security policy."""
-    expect.set_options(timeout=30_000)
-    errors = []
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = browser.new_page(timezone_id="Asia/Tokyo", has_touch=True)
-        page.on("pageerror", lambda error: errors.append(error.message))
-        page.on("console", lambda message: "Content Security" in message.text and errors.append(message.text))
-        yield page
-        browser.close()
-    assert not errors
-
-
-def count_overflowing_elements(page):
-    script = "elements => elements.filter(element => element.scrollWidth > element.clientWidth).length"
-    return page.locator("html, .card, .scroll").evaluate_all(script)
 
 
 def test_dashboard_searches_a_large_fleet_and_explains_a_job(page, tmp_path):

@@ -10,6 +10,8 @@ import traceback
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import groupby
+from operator import attrgetter
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -20,6 +22,7 @@ from streamscale.cluster.submission import StoredSubmission, SubmitRequest
 from streamscale.errors import InvalidInputError
 from streamscale.protocol.worker import JobProgram
 from streamscale.submission.packaging import package_job
+from streamscale.submission.requirements import activate_packages, build_process_environment
 
 _JOBS_PER_PROCESS = 8  # at least, since a process takes as long to start as several jobs take to load
 _MAX_PROCESS_COUNT = 16
@@ -32,13 +35,16 @@ class LoadTask(msgspec.Struct):
     included_paths: tuple[str, ...]
     excluded_names: tuple[str, ...]
     previous: StoredSubmission | None = None
+    package_directory: str = ""  # of its requirements, which are installed
 
 
 def load_jobs(tasks: Sequence[LoadTask]) -> dict[str, SubmitRequest | str]:
     """Return by job name a request without options, or an error message."""
     process_count = min(os.cpu_count() or 1, _MAX_PROCESS_COUNT)
     batch_size = max(_JOBS_PER_PROCESS, -(-len(tasks) // process_count))
-    batches = [tasks[start : start + batch_size] for start in range(0, len(tasks), batch_size)]
+    get_directory = attrgetter("package_directory")
+    groups = [list(group) for _, group in groupby(sorted(tasks, key=get_directory), get_directory)]
+    batches = [group[start : start + batch_size] for group in groups for start in range(0, len(group), batch_size)]
     with ThreadPoolExecutor(process_count) as executor:
         return {name: result for results in executor.map(_load_batch, batches) for name, result in results.items()}
 
@@ -49,8 +55,9 @@ def _load_batch(tasks: Sequence[LoadTask]) -> dict[str, SubmitRequest | str]:
     }
     with TemporaryDirectory(prefix="streamscale-") as directory:
         command = [sys.executable, "-P", "-m", __name__, directory]
+        environment = build_process_environment(Path(each)) if (each := tasks[0].package_directory) else None
         # The files' own output must not corrupt --json.
-        subprocess.run(command, input=msgspec.msgpack.encode(tasks), stdout=2, check=False)
+        subprocess.run(command, input=msgspec.msgpack.encode(tasks), stdout=2, env=environment, check=False)
         for index, task in enumerate(tasks):
             with suppress(FileNotFoundError, msgspec.DecodeError):
                 content = Path(directory, str(index)).read_bytes()
@@ -60,13 +67,18 @@ def _load_batch(tasks: Sequence[LoadTask]) -> dict[str, SubmitRequest | str]:
 
 def _load_job(task: LoadTask) -> SubmitRequest | str:
     os.chdir(task.program.working_directory)
+    if task.package_directory:
+        activate_packages(Path(task.package_directory))
     try:
-        _, graph, program = package_job(Path(task.path), task.program, task.included_paths, task.excluded_names)
+        _, graph, program, modules = package_job(
+            Path(task.path), task.program, task.included_paths, task.excluded_names
+        )
     except InvalidInputError as error:
         return str(error)
     return SubmitRequest(
         graph=graph,
         program=program,
+        required_modules=modules,
         included_paths=task.included_paths,
         excluded_names=task.excluded_names,
         submitted_files={} if task.previous else list_input_files(),

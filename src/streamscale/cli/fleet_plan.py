@@ -18,6 +18,7 @@ from streamscale.cluster.team_api import DeclaredState, JobDeclaration, TeamSett
 from streamscale.protocol.worker import JobProgram
 from streamscale.submission.packaging import collect_static_files
 from streamscale.submission.program import read_program
+from streamscale.submission.requirements import LOCK_FILE_NAME, get_lock, install_for_client, read_lock_file
 from streamscale.team_names import get_team_name
 
 _CONCURRENT_REQUEST_COUNT = 8
@@ -96,15 +97,21 @@ class FleetPlan:
         directory = str(self._fleet.path.absolute().parent)
 
         @cache
-        def read_files(path: Path, included_paths: tuple[str, ...], excluded_names: tuple[str, ...]) -> JobProgram:
-            program = replace(read_program(path, {}), working_directory=directory)
+        def read_files(
+            path: Path, lock: bytes, included_paths: tuple[str, ...], excluded_names: tuple[str, ...]
+        ) -> JobProgram:
+            program = replace(read_program(path, {}), working_directory=directory, files={LOCK_FILE_NAME: lock})
             return replace(program, files=collect_static_files(path, program, included_paths, excluded_names).files)
 
+        read_lock = cache(read_lock_file)
         for name, job in self._fleet.jobs.items():
+            lock = b""
+            with self._errors.catch_error(f"{format_job_key(name)}.requirements"):
+                lock = read_lock(job.arguments.requirements) if job.arguments.requirements else b""
             with self._errors.catch_error(f"{format_job_key(name)}.file"):
                 path, arguments = job.arguments.file, job.arguments
                 selection = tuple(filter(None, arguments.include or ())), tuple(filter(None, arguments.exclude or ()))
-                program = replace(read_files(path, *selection), parameters=dict(arguments.parameters))
+                program = replace(read_files(path, lock, *selection), parameters=dict(arguments.parameters))
                 if not self._has_program(job, program):
                     tasks[name] = LoadTask(name, str(path), program, *selection)
 
@@ -113,8 +120,13 @@ class FleetPlan:
             if previous and previous.program and name in self._declarations:
                 self._declarations[name].content_digest = compute_content_digest(previous.program)
 
+        self._errors.raise_errors()
         self._run_for_jobs(read_previous, tasks)
         changed = [task for name, task in tasks.items() if not self._has_program(self._fleet.jobs[name], task.program)]
+        for task in changed:
+            with self._errors.catch_error(f"{format_job_key(task.name)}.requirements"):
+                task.package_directory = str(install_for_client(lock)) if (lock := get_lock(task.program)) else ""
+            self._errors.raise_errors()
         for name, result in load_jobs(changed).items():
             if isinstance(result, str):
                 self._errors.add_error(f"{format_job_key(name)}.file", result)

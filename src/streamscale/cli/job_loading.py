@@ -20,12 +20,14 @@ from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.graph.spec import JobGraph
 from streamscale.protocol.worker import JobProgram
 from streamscale.redaction import reveal_text
+from streamscale.submission import requirements
 from streamscale.submission.legacy_key_signatures import rebuild_graph
 from streamscale.submission.packaging import find_literal_job_name, package_job
 from streamscale.submission.program import create_import_directory, get_loaded_jobs, load_job
 from streamscale.submission.program_files import FileCollector
 
 _MAX_INPUT_FILE_COUNT = 500  # the job's record and each Deploy contain them
+_RESTART_VARIABLE = "STREAMSCALE_HAS_RESTARTED"
 
 
 class SubmissionChangedError(Exception):
@@ -64,6 +66,16 @@ def load_submission(
     if name != assumed_name and (actual := find_submission(client, name)) != previous:
         previous, submission = actual, None
     return name, submission or _package_submission(arguments, program, previous)[1], previous
+
+
+def activate_requirements(program: JobProgram, may_restart: bool = False) -> None:
+    """With may_restart, the command starts again if it has already imported another version of a package."""
+    if lock := requirements.get_lock(program):
+        directory = requirements.install_for_client(lock)
+        if may_restart and not os.environ.get(_RESTART_VARIABLE) and requirements.needs_new_process(directory):
+            environment = requirements.build_process_environment(directory) | {_RESTART_VARIABLE: "1"}
+            os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], environment)
+        requirements.activate_packages(directory)
 
 
 def list_input_files() -> SubmittedFiles:
@@ -145,6 +157,7 @@ def _get_sources(job: Job) -> dict[str, Source]:
 
 @contextmanager
 def load_stored_job(program: JobProgram) -> Iterator[Job]:
+    activate_requirements(program)
     working_directory = program.working_directory if os.path.isdir(program.working_directory) else "."
     with chdir(working_directory), redirect_stdout(sys.stderr), create_import_directory() as directory:
         yield load_job(program, directory)
@@ -179,7 +192,17 @@ def _package_submission(
         excluded_names = excluded_names or previous.excluded_names
     # An empty argument clears the list.
     included_paths, excluded_names = (tuple(filter(None, names or ())) for names in (included_paths, excluded_names))
-    name, graph, program = package_job(arguments.file, program, included_paths, excluded_names)
+    if arguments.requirements is None:
+        lock = requirements.get_lock(previous.program) if previous and previous.program else b""
+    else:
+        lock = requirements.read_lock_file(arguments.requirements) if arguments.requirements else b""
+    program = replace(program, files={requirements.LOCK_FILE_NAME: lock} if lock else {})
+    activate_requirements(program, may_restart=True)
+    name, graph, program, modules = package_job(arguments.file, program, included_paths, excluded_names)
     return arguments.name or name, StoredSubmission(
-        program=program, graph=graph, included_paths=included_paths, excluded_names=excluded_names
+        program=program,
+        graph=graph,
+        included_paths=included_paths,
+        excluded_names=excluded_names,
+        required_modules=modules,
     )

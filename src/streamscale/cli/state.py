@@ -21,7 +21,7 @@ def add_parser(subparsers: Subparsers) -> None:
 
 def run_state(arguments: argparse.Namespace) -> None:
     from streamscale.cli.job_data import read_job_data
-    from streamscale.cli.job_loading import load_stored_job
+    from streamscale.cli.job_loading import activate_requirements, load_stored_job
     from streamscale.cluster.store_reads import StateChunks, StateRequest
     from streamscale.engine.operators.base import StatefulOperator
     from streamscale.engine.operators.inspection import describe_keys
@@ -30,6 +30,7 @@ def run_state(arguments: argparse.Namespace) -> None:
 
     client, name, keys = create_client(arguments), arguments.operator, _list_keys(arguments.key)
     submission = client.get_submission(arguments.job)
+    activate_requirements(submission.require_program(), may_restart=True)
     with load_stored_job(submission.require_program()) as job:
         implementations = ((vertex.spec.name, vertex.implementation) for vertex in job.vertices)
         operators = {key: each for key, each in implementations if isinstance(each, StatefulOperator)}

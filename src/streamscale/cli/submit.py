@@ -52,6 +52,12 @@ def add_job_arguments(parser: argparse.ArgumentParser) -> None:
         help="a value for get_context().parameters; repeatable; the job keeps those that are not given",
     )
     parser.add_argument(
+        "--requirements",
+        type=lambda text: text and Path(text),
+        metavar="FILE",
+        help="a lock file of the job's packages, as from `uv pip compile`; '' removes it",
+    )
+    parser.add_argument(
         "--include",
         action="append",
         metavar="PATH",
@@ -112,6 +118,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
         request = SubmitRequest(
             graph=submission.graph,
             program=submission.require_program(),
+            required_modules=submission.required_modules,
             included_paths=submission.included_paths,
             excluded_names=submission.excluded_names,
             previous_graph=previous_graph,

@@ -32,6 +32,7 @@ RETRY_INTERVAL_S = 0.1
 _ERROR_TYPES: dict[int, type[InvalidInputError]] = {
     HTTPStatus.NOT_FOUND: NotFoundError,
     HTTPStatus.CONFLICT: api.ChangeConflictError,
+    HTTPStatus.TOO_EARLY: team_api.InstallationPendingError,
 }
 
 
@@ -209,6 +210,14 @@ class ClusterClient:
                 return self._send_request(method, path + path_suffix, response_type, request, token)
 
     def _send_request(
+        self, method: str, path: str, response_type: type[Response], request: object = None, change_token: str = ""
+    ) -> Response:
+        """A node ends an installation that takes too long with an error."""
+        while True:
+            with suppress(team_api.InstallationPendingError):
+                return self._send_to_leader(method, path, response_type, request, change_token)
+
+    def _send_to_leader(
         self, method: str, path: str, response_type: type[Response], request: object = None, change_token: str = ""
     ) -> Response:
         try:

@@ -101,6 +101,7 @@ class VersionOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     # The sources and stateful operators that rollbacks have removed without --drop-state, each with its last version.
     removed_operators: dict[str, int] | None = None
     content_digest: str = ""  # from compute_content_digest; empty up to release 0.5
+    lock_digest: str = ""  # of the job's requirements, if it has any
 
 
 class CodeVersion(msgspec.Struct, frozen=True):
@@ -234,6 +235,7 @@ class JobSummary(msgspec.Struct, omit_defaults=True):
     events: tuple[JobEvent, ...] = ()  # see RecentEvents
     late_shares: dict[str, float] = {}  # by window operator: the share of its recent records that were late
     watermark_delays: tuple[str, ...] = ()  # a sentence for each source that holds a watermark back
+    counters: dict[str, float] = {}  # the job's own, since this coordinator took it over
 
 
 def build_node_capacity(size: NodeSize) -> NodeCapacity:

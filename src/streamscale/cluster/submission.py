@@ -32,6 +32,7 @@ class SubmitRequest(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     kept_state: tuple[str, ...] = ()  # operators whose key is derived differently, with the same result
     # Those of its paths that the job's previous declaration lacks are added to dropped_state and kept_state.
     declared_state: DeclaredState | None = None
+    required_modules: tuple[str, ...] = ()  # the installed ones that the code imports, which a node must have
     # Only recorded, for the next submission: how program.files were selected.
     included_paths: tuple[str, ...] = ()
     excluded_names: tuple[str, ...] = ()
@@ -54,6 +55,7 @@ class StoredSubmission(msgspec.Struct, kw_only=True):
     graph: JobGraph
     included_paths: tuple[str, ...]
     excluded_names: tuple[str, ...]
+    required_modules: tuple[str, ...] = ()  # known only to the client that has packaged it
 
     def require_program(self) -> JobProgram:
         if self.program is None:

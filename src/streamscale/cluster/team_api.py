@@ -5,10 +5,15 @@ from typing import Annotated, Literal
 import msgspec
 
 from streamscale.autoscaler.settings import DEFAULT_RESCALE_MODE, JobSettings
+from streamscale.errors import InvalidInputError
 
 MAX_SLOT_QUOTA = 1e9
 
 _Digest = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
+
+
+class InstallationPendingError(InvalidInputError):
+    """HTTP 425: nodes are installing the job's requirements. Repeat the request."""
 
 
 class TeamSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -16,11 +21,20 @@ class TeamSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     slot_quota: Annotated[float, msgspec.Meta(ge=0.01, le=MAX_SLOT_QUOTA)] | None = None
 
 
+class TeamUsage(msgspec.Struct, frozen=True):
+    """A team's part of ClusterStatus.saving_basis."""
+
+    node_time_s: float = 0.0
+    static_node_time_s: float = 0.0
+    saving: float | None = None
+
+
 class TeamStatus(msgspec.Struct, kw_only=True):
     name: str
     settings: TeamSettings
     job_count: int = 0  # without cancelled jobs
     reserved_slots: float = 0.0
+    usage: TeamUsage = TeamUsage()
 
 
 class TokenSecrets(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

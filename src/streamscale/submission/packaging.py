@@ -5,6 +5,7 @@ import sys
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -17,23 +18,36 @@ from streamscale.protocol.worker import JobProgram
 from streamscale.submission.key_signatures import build_job_graph
 from streamscale.submission.program import create_import_directory, load_job
 from streamscale.submission.program_files import FileCollector
+from streamscale.submission.required_modules import list_required_modules
+from streamscale.submission.requirements import LOCK_FILE_NAME, get_lock
+
+
+class PackagedJob(NamedTuple):
+    name: str
+    graph: JobGraph
+    program: JobProgram  # with its files
+    required_modules: tuple[str, ...]
 
 
 def package_job(
     path: Path, program: JobProgram, included_paths: Collection[str] = (), excluded_names: Collection[str] = ()
-) -> tuple[str, JobGraph, JobProgram]:
-    """Return the job's name, its graph, and program with its files. The job is loaded from those, as on a worker."""
+) -> PackagedJob:
+    """The job is loaded from its shipped files, as on a worker. Its requirements must be importable."""
     collector = collect_static_files(path, program, included_paths, excluded_names)
     known_modules, read_paths = set(sys.modules), set[str]()
     with create_import_directory() as directory:
         job = load_job(replace(program, files=collector.files), directory, read_paths)
         _validate_connector_paths(job, directory)
         graph = build_job_graph(job)
+        origins = (getattr(sys.modules[name], "__file__", None) for name in sys.modules.keys() - known_modules)
+        loaded_paths = {str(origin).removeprefix(f"{directory}/") for origin in origins}
     collector.add_modules(sys.modules.keys() - known_modules)  # those imported by a computed name
     for name in sorted(read_paths):
         collector.add_working_file(name)
     files = dict(sorted(collector.files.items()))
-    return job.name, graph, replace(program, files=files, working_files=collector.working_files)
+    program = replace(program, files=files, working_files=collector.working_files)
+    required_modules = list_required_modules(program, loaded_paths).difference(excluded_names)
+    return PackagedJob(job.name, graph, program, tuple(sorted(required_modules)))
 
 
 def collect_static_files(
@@ -41,6 +55,7 @@ def collect_static_files(
 ) -> FileCollector:
     """Collect the files that are known without running the job file."""
     path, collector = path.absolute(), FileCollector(path, excluded_names)
+    collector.files |= {LOCK_FILE_NAME: lock} if (lock := get_lock(program)) else {}
     collector.add_dependencies(program.source_code.encode(), path, path.parent)
     for name in included_paths:
         collector.add_included_path(name)

@@ -34,6 +34,7 @@ ALLOWED_CREDENTIALS = {
     "GET /jobs/{name}/timeline": OWN_VIEWERS,
     "GET /jobs/{name}/output-location": OWN_VIEWERS,
     "POST /jobs/{name}/output": OWNERS,
+    "GET /jobs/{name}/layout": OWN_VIEWERS,
     "POST /jobs/{name}/state": OWNERS,
     "POST /jobs/{name}/change-token": OWNERS,
     "PUT /jobs/{name}": OWNERS,

@@ -13,6 +13,7 @@ import signal
 import socket
 import struct
 import sys
+import tempfile
 import traceback
 from contextlib import suppress
 from pathlib import Path
@@ -25,6 +26,7 @@ import numpy.random
 from streamscale.cluster.version_sharing import inherit_cluster_version
 from streamscale.engine.worker.config import WorkerConfig
 from streamscale.logs import configure_logging
+from streamscale.submission import requirements
 from streamscale.transport.connection import read_frame_blocking
 
 # (pid, whether the process has exited, its exit code or the negated signal number)
@@ -32,6 +34,7 @@ PROCESS_NOTICE = struct.Struct("<i?i")
 # A worker that crashes, or gets this signal, writes its stacks to this file beside its state directory and exits.
 TRACEBACK_SIGNAL = signal.SIGUSR1
 TRACEBACK_FILE_NAME = "traceback.txt"
+_RESTART_ARGUMENT = "--restarted-worker"
 _WORKER_OOM_SCORE_INCREMENT = 500
 _MAX_OOM_SCORE_ADJUSTMENT = 1000
 
@@ -96,7 +99,6 @@ class _Server:
 
 
 def _run_worker(worker_module: ModuleType, agent_socket: socket.socket) -> None:
-    agent_socket.set_inheritable(False)
     numpy.random.seed()
     with suppress(OSError):
         # If memory runs out before the agent notices, the kernel must kill a worker and not the agent.
@@ -104,6 +106,28 @@ def _run_worker(worker_module: ModuleType, agent_socket: socket.socket) -> None:
         path = Path("/proc/self/oom_score_adj")
         path.write_text(str(min(_MAX_OOM_SCORE_ADJUSTMENT, int(path.read_text()) + _WORKER_OOM_SCORE_INCREMENT)))
     config = msgspec.msgpack.decode(read_frame_blocking(agent_socket), type=WorkerConfig)
+    if config.package_directory and requirements.needs_new_process(Path(config.package_directory)):
+        _restart_worker(worker_module, config, agent_socket)
+    _serve_agent(worker_module, config, agent_socket)
+
+
+def _restart_worker(worker_module: ModuleType, config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
+    """Import the job's versions of the engine's packages. The process stays a child of the fork server."""
+    with tempfile.TemporaryFile(dir=config.state_directory) as config_file:
+        config_file.write(msgspec.msgpack.encode(config))
+        config_file.seek(0)
+        descriptors = agent_socket.fileno(), config_file.fileno()
+        for descriptor in descriptors:
+            os.set_inheritable(descriptor, True)
+        arguments = ["-P", "-m", __spec__.name, _RESTART_ARGUMENT, worker_module.__name__, *map(str, descriptors)]
+        environment = requirements.build_process_environment(Path(config.package_directory))
+        os.execve(sys.executable, [sys.executable, *arguments], environment)
+
+
+def _serve_agent(worker_module: ModuleType, config: WorkerConfig, agent_socket: socket.socket) -> None:
+    agent_socket.set_inheritable(False)
+    if config.package_directory:
+        requirements.activate_packages(Path(config.package_directory))
     configure_logging("worker", node=config.slot.node_id, job=config.job_name, slot=config.slot.index)
     with Path(config.state_directory).with_name(TRACEBACK_FILE_NAME).open("w") as traceback_file:
         faulthandler.enable(traceback_file)
@@ -117,6 +141,11 @@ def _run_worker(worker_module: ModuleType, agent_socket: socket.socket) -> None:
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group; the agent handles it.
     inherit_cluster_version()
+    if sys.argv[1] == _RESTART_ARGUMENT:
+        with open(int(sys.argv[4]), "rb") as config_file:
+            config = msgspec.msgpack.decode(config_file.read(), type=WorkerConfig)
+        _serve_agent(importlib.import_module(sys.argv[2]), config, socket.socket(fileno=int(sys.argv[3])))
+        os._exit(1)
     modules = [importlib.import_module(name) for name in sys.argv[2:]]
     # A collection in a worker would otherwise write to, and so copy, every page that holds an imported object.
     gc.freeze()

@@ -4,10 +4,12 @@ import asyncio
 import secrets
 import shutil
 from collections.abc import Callable
+from contextlib import AsyncExitStack
 from functools import lru_cache
 from pathlib import Path
 
 from streamscale.cluster.agent.forking import ForkClient
+from streamscale.cluster.agent.packages import NodePackages
 from streamscale.cluster.agent.worker_process import WorkerExit, WorkerProcess
 from streamscale.cluster.config import AgentConfig
 from streamscale.cluster.memory_files import create_memory_file
@@ -31,6 +33,7 @@ class WorkerLauncher:
         store: ObjectStore,
         fork_client: ForkClient,
         directory: Path,
+        packages: NodePackages,
     ) -> None:
         self._config = config
         self._credentials = credentials
@@ -39,6 +42,7 @@ class WorkerLauncher:
         # In memory, because a write to a disk file can wait for the file system's journal.
         self._budget_path = create_memory_file(b"slot-budget")
         self._directory = directory
+        self._packages = packages
         self._load_program = lru_cache(maxsize=32)(lambda path: decode_record(store.get(path), JobProgram))
 
     def is_disk_full(self) -> bool:
@@ -56,10 +60,11 @@ class WorkerLauncher:
         self, process: WorkerProcess, job: str, slot_index: int, program: ProgramRef, outline: GraphOutline | None
     ) -> WorkerExit:
         async def build_config() -> WorkerConfig:
+            loaded_program = await asyncio.to_thread(self._load_program, program.path)
             return WorkerConfig(
                 job_name=job,
                 slot=Slot(self._config.node_id, slot_index),
-                program=await asyncio.to_thread(self._load_program, program.path),
+                program=loaded_program,
                 store_url=self._store_url,
                 credentials=Credentials(derive_worker_token(self._credentials.token, job), self._credentials.tls),
                 bind_host=self._config.access.bind_host,
@@ -72,6 +77,8 @@ class WorkerLauncher:
                 slot_memory_bytes=(self._config.size.memory_mb << 20) // self._config.size.slot_count,
                 ports=self._config.worker_ports,
                 outline=outline,
+                package_directory=await resources.enter_async_context(self._packages.use_packages(loaded_program)),
             )
 
-        return await process.run(self._fork_client, build_config())
+        async with AsyncExitStack() as resources:
+            return await process.run(self._fork_client, build_config())

@@ -9,12 +9,12 @@ from contextlib import closing
 
 import msgspec
 
-from streamscale.transport.connection import Connection
+from streamscale.cluster.agent_calls import CALL_PREFIX, MAX_CALL_BYTES
+from streamscale.transport.connection import Connection, FrameHandler
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.endpoints import Listener, connect, listen
 
 _TIMEOUT_S = 3.0
-_MAX_REQUEST_BYTES = 1024
 
 
 class _Request(msgspec.Struct):
@@ -33,16 +33,24 @@ async def cancel_release(address: str, credentials: Credentials, node_id: str) -
 
 
 async def serve_release_requests(
-    credentials: Credentials, host: str, node_id: str, set_released: Callable[[bool], bool], port: int = 0
+    credentials: Credentials,
+    host: str,
+    node_id: str,
+    set_released: Callable[[bool], bool],
+    port: int = 0,
+    handle_call: FrameHandler = lambda connection, _: connection.close(),
 ) -> Listener:
     def handle_request(connection: Connection, frame: bytearray) -> None:
+        if frame.startswith(CALL_PREFIX):
+            handle_call(connection, frame)
+            return
         request = msgspec.msgpack.decode(frame, type=_Request)
         if request.node_id == node_id:  # The address may have belonged to another node before.
             connection.send([msgspec.msgpack.encode(set_released(request.is_released))])
         connection.close()
 
     return await listen(
-        credentials, handle_request, lambda _: None, host=host, port=port, max_frame_bytes=_MAX_REQUEST_BYTES
+        credentials, handle_request, lambda _: None, host=host, port=port, max_frame_bytes=MAX_CALL_BYTES
     )
 
 

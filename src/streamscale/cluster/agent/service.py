@@ -11,12 +11,14 @@ from pathlib import Path
 
 import structlog
 
+from streamscale.cluster.agent.calls import CallServer
 from streamscale.cluster.agent.condition import NodeCondition
 from streamscale.cluster.agent.coordinator_links import CoordinatorLinks
 from streamscale.cluster.agent.core_affinity import protect_busy_workers
 from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.node import Node
+from streamscale.cluster.agent.packages import NodePackages
 from streamscale.cluster.agent.priority import lower_worker_priority
 from streamscale.cluster.agent.registration import keep_registered
 from streamscale.cluster.agent.release import serve_release_requests
@@ -58,11 +60,17 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
         directory = stack.enter_context(_claim_worker_directory(Path(config.data_directory).absolute()))
         fork_client = stack.enter_context(closing(ForkClient([worker_module, type(store).__module__])))
         tasks = asyncio.TaskGroup()
-        launcher = WorkerLauncher(config, credentials, store, fork_client, directory)
+        packages = NodePackages(directory.parent, store)
+        launcher = WorkerLauncher(config, credentials, store, fork_client, directory, packages)
         node = Node(config.node_id, capacity, launcher, store, tasks)
         condition = NodeCondition(node, directory)
         listener = await serve_release_requests(
-            credentials, access.bind_host, config.node_id, node.set_released, config.port
+            credentials,
+            access.bind_host,
+            config.node_id,
+            node.set_released,
+            config.port,
+            CallServer(packages).handle_frame,
         )
         stack.callback(listener.close)
         address = format_address(access.advertise_host, listener.port)
@@ -88,6 +96,7 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
                 tasks.create_task(fork_client.read_notices())
                 tasks.create_task(follow_cluster_version(metadata))
                 tasks.create_task(links.run(metadata))
+                tasks.create_task(packages.run_installer())
                 tasks.create_task(keep_registered(metadata, record, terminating, config.drain_timeout_s))
                 tasks.create_task(
                     watch_workers(

@@ -23,6 +23,7 @@ from streamscale.cluster.controller.prometheus import render_metrics
 from streamscale.cluster.controller.read_relay import ReadRelay
 from streamscale.cluster.controller.team_endpoints import list_teams
 from streamscale.cluster.store_reads import ReadTask
+from streamscale.cluster.team_api import InstallationPendingError
 from streamscale.errors import InvalidInputError, NotFoundError
 from streamscale.redaction import filter_json, redact_text
 from streamscale.storage.base import StoreError
@@ -75,6 +76,8 @@ class ApiServer:
             response = _create_error_response(error.status, error.text or error.reason)
         except NotFoundError as error:
             response = _create_error_response(HTTPStatus.NOT_FOUND, str(error))
+        except InstallationPendingError as error:
+            response = _create_error_response(HTTPStatus.TOO_EARLY, str(error))
         except InvalidInputError as error:
             response = _create_error_response(HTTPStatus.BAD_REQUEST, str(error))
         except (LeadershipLostError, StoreError) as error:

@@ -12,6 +12,7 @@ from streamscale.cluster.controller.archive import Archive
 from streamscale.cluster.controller.change_tokens import ChangeToken
 from streamscale.cluster.controller.election import Term
 from streamscale.cluster.controller.job_changes import validate_record_size
+from streamscale.cluster.controller.lock_programs import LockPrograms
 from streamscale.cluster.controller.tracked_job import SummaryHeader, TrackedJob
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.logged_records import record_change
@@ -29,6 +30,7 @@ class JobTable:
         self.changed_names: set[str] = set()  # jobs of which the control loop has an outdated view
         self.priority_names: set[str] = set()  # see TrackedJob.has_priority
         self.job_counts = Counter[str]()  # by shard
+        self.lock_programs = LockPrograms()
         self.mirror = PrefixMirror(term.metadata, JOB_PREFIX, lambda _, entry: self._accept_entry(entry))
         self._term = term
         self._archive = archive
@@ -75,6 +77,7 @@ class JobTable:
 
     def remove_job(self, name: str) -> None:
         job = self.jobs.pop(name)
+        self.lock_programs.update_job(name, None)
         self._removed_revisions[name] = job.revision
         self.job_counts[job.record.shard] -= 1
         self.changed_names.discard(name)
@@ -119,6 +122,7 @@ class JobTable:
         else:
             return
         self.changed_names.add(name)
+        self.lock_programs.update_job(name, self.jobs[name].record)
         self._archive.bind_record(name, self.jobs[name].record.job_id)
         if (time_s := self.jobs[name].record.recovered_at_s) > time.time() - DAY_S:
             reason = (

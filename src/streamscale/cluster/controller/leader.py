@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import DAY_S
 from streamscale.cluster.api import JobStatus, SavingBasis, TimelinePoint
-from streamscale.cluster.config import ControllerConfig
+from streamscale.cluster.config import ControllerConfig, LocalProviderConfig
+from streamscale.cluster.controller.agents import Agents
 from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.autoscaling import AutoscalingDriver
 from streamscale.cluster.controller.deleted_jobs import find_orphaned_names
@@ -23,6 +24,7 @@ from streamscale.cluster.controller.nodes import NodeManager
 from streamscale.cluster.controller.saving import StaticAllocation, estimate_allocation, measure_saving
 from streamscale.cluster.controller.subscriptions import follow_encoded_summaries
 from streamscale.cluster.controller.team_table import TeamTable
+from streamscale.cluster.controller.team_usage import UsageMeter
 from streamscale.cluster.controller.timeline import Timeline
 from streamscale.cluster.controller.tracked_job import SUMMARY_TIMEOUT_S, TrackedJob
 from streamscale.cluster.controller.upgrades import Upgrades
@@ -30,6 +32,7 @@ from streamscale.cluster.controller.version_gate import VersionGate
 from streamscale.cluster.decision_history import create_entry
 from streamscale.cluster.providers.factory import create_provider
 from streamscale.cluster.records import JobRecord
+from streamscale.cluster.team_api import TeamUsage
 from streamscale.cluster.time_slices import iterate_in_time_slices
 from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.transport.credentials import Credentials
@@ -76,10 +79,16 @@ class Leader:
         self.table = JobTable(term, self.archive)
         self.teams = TeamTable(term, tasks)
         self.driver = AutoscalingDriver(self.table, self.nodes, self.archive, store, tasks)
-        self.upgrades = Upgrades(self.table, store, lambda: self.nodes.get_cluster_settings().node_capacity)
+        self.agents = Agents(
+            self.table, self.nodes.mirror, credentials, isinstance(config.provider, LocalProviderConfig)
+        )
+        self.upgrades = Upgrades(
+            self.table, store, self.agents, lambda: self.nodes.get_cluster_settings().node_capacity
+        )
         self.version_gate = VersionGate(term, config.holds_cluster_version)
         self.external = ExternalJobs(term, self.archive)
         self.saving_basis = SavingBasis()
+        self.team_usage: dict[str, TeamUsage] = {}
         self._loop_lock = asyncio.Lock()
         self._may_have_orphans = True
         self._deleted_records: dict[str, JobRecord | None] = {}  # of the jobs whose code or history is still stored
@@ -113,6 +122,7 @@ class Leader:
             tasks.create_task(self._find_orphaned_jobs())
             tasks.create_task(self._expire_records())
             tasks.create_task(self._update_saving())
+            tasks.create_task(self.agents.announce_packages())
 
     async def _evaluate_jobs(self, names: Collection[str], rate_per_s: float, max_pass_duration_s: float) -> None:
         """names is a live view. The first pass is not paced, because every job has waited through the election."""
@@ -160,12 +170,15 @@ class Leader:
     async def _update_saving(self) -> None:
         records = self.archive.records
         while True:
-            allocations = list(records[FLEET_NAME].deleted_allocations)
+            allocations, meter = list(records[FLEET_NAME].deleted_allocations), UsageMeter()
             jobs = [(job, records[name].timeline) for name, job in self.table.jobs.items() if name in records]
             async for job, timeline in iterate_in_time_slices(jobs, 1 / STATIC_ESTIMATES_PER_S):
                 allocations.append(self._estimate_allocation(job, timeline))
+                if self.teams.records:
+                    meter.add_job(self.teams.find_owner(job.name), timeline, allocations[-1], time.time())
             capacity = self.driver.loop.settings.node_capacity
             self.saving_basis = measure_saving(records[FLEET_NAME].timeline, allocations, capacity, time.time())
+            self.team_usage = meter.divide_usage(self.saving_basis)
             await asyncio.sleep(1.0)
 
     def _estimate_allocation(self, job: TrackedJob, timeline: Timeline) -> StaticAllocation:

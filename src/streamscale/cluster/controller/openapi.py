@@ -11,7 +11,8 @@ from streamscale.cluster.controller.endpoints import ENDPOINTS
 
 ERROR_DESCRIPTION = (
     "400 invalid request, 401 missing or wrong token, 403 not allowed for this token, 404 unknown job or node, "
-    "413 request too large, 503 not the leader or a store is unavailable (retry, or try another controller)"
+    "413 request too large, 425 nodes are installing requirements (repeat the request), "
+    "503 not the leader or a store is unavailable (retry, or try another controller)"
 )
 HEALTH_PATHS = {
     "/healthz": "Check that this controller is running.",

@@ -40,6 +40,8 @@ async def list_teams(leader: Leader, caller: Caller) -> list[TeamStatus]:
     """List the teams, by name."""
     names = [caller.team] if caller.team else sorted(leader.teams.records)
     teams = {name: TeamStatus(name=name, settings=leader.teams.records[name].settings) for name in names}
+    for name, status in teams.items():
+        status.usage = leader.team_usage.get(name, status.usage)
     for job in leader.list_job_statuses() if teams else ():
         if (team := teams.get(get_team_name(job.name))) and job.state not in ("cancelled", "finished"):
             team.job_count += 1

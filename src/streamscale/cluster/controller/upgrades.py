@@ -15,6 +15,7 @@ from streamscale.checkpoint.layout import ShardSearch
 from streamscale.checkpoint.shard_state import CommittedJob, Savepoint
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster import api
+from streamscale.cluster.controller.agents import Agents
 from streamscale.cluster.controller.change_tokens import ChangeToken
 from streamscale.cluster.controller.compatibility import (
     DataChange,
@@ -57,6 +58,7 @@ from streamscale.graph.spec import JobGraph, OperatorSpec
 from streamscale.protocol.worker import UNDECLARED_FIELDS, JobProgram
 from streamscale.scheduler.demand import NodeCapacity
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore, StoreError
+from streamscale.submission.requirements import compute_lock_digest, get_lock
 
 # A savepoint is offered only while it will outlast the restore.
 SAVEPOINT_EXPIRY_MARGIN_S = 3600.0
@@ -76,9 +78,12 @@ class _Rollback(NamedTuple):
 class Upgrades:
     """submit_code and roll_back return an entry for the job's history, or None if nothing changed."""
 
-    def __init__(self, table: JobTable, store: ObjectStore, get_node_capacity: Callable[[], NodeCapacity]) -> None:
+    def __init__(
+        self, table: JobTable, store: ObjectStore, agents: Agents, get_node_capacity: Callable[[], NodeCapacity]
+    ) -> None:
         self._table = table
         self._store = store
+        self._agents = agents
         self._shard_search = ShardSearch(store)
         self._get_node_capacity = get_node_capacity
         # By job. A change is checked against one version, and deletes programs that a concurrent one might need.
@@ -88,6 +93,7 @@ class Upgrades:
         self, name: str, request: SubmitRequest, token: ChangeToken | None = None, is_preview: bool = False
     ) -> api.HistoryEntry | None:
         """With is_preview, the request is validated and nothing is stored."""
+        await self._agents.verify_packages(name, request.program, request.required_modules)
         async with self._locks.setdefault(name, asyncio.Lock()):
             if (base := await self._table.read_record(name)) is None:
                 shard = choose_shard(name, request.graph, self._table.job_counts)
@@ -110,6 +116,7 @@ class Upgrades:
                 excluded_names=request.excluded_names,
                 removed_operators=change.removed_operators,
                 content_digest=compute_content_digest(request.program),
+                lock_digest=compute_lock_digest(get_lock(request.program)),
             )
 
             def transform_record(record: JobRecord) -> JobRecord:
@@ -137,6 +144,7 @@ class Upgrades:
                     f"input after the savepoint was deleted or rotated: {', '.join(preview.deleted_partitions)}. "
                     "Set accepts_deleted_partitions to continue with the input that is left"
                 )
+            await self._agents.verify_packages(base.name, program, ())
             reference, content = _encode_next_program(base, program)
             origin = replace(
                 target.origin,

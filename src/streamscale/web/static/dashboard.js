@@ -33,6 +33,7 @@ async function refreshPage(page) {
 async function showCurrentPage() {
   const navigationIndex = ++navigationCount;
   const jobName = location.hash.match(/^#\/jobs\/(.+)$/)?.[1];
+  fleetPage.selectTeam(location.hash.match(/^#\/teams\/(.+)$/)?.[1] ?? "");
   const page = jobName ? new JobPage(jobName) : fleetPage;
   document.title = `${page.title} · streamscale`;
   page.element.hidden = true;
