@@ -47,3 +47,27 @@ Tests that kept their names and changed:
 | `truncation_after_a_listed_copy_causes_a_discovery` | Only after a poll. While a copy is recent, every epoch discovers |
 | `omitted_file_that_may_continue_a_header_is_reported` | Without the mirror's archive, which is now read |
 | `deleted_file_is_read_until_its_writer_closes_it` | The partition stays unfinished meanwhile |
+
+## Sinks: [no guess after a move or a restore](../docs/connectors.md#a-changed-destination)
+
+All were expected failures. New tests are in `tests/connectors/test_sink_repairs.py`.
+
+| Removed | Replacement or contract |
+| --- | --- |
+| `move_directly_after_a_crash_publishes_each_part_once` | Stalls: `new_destination_gets_no_part_that_the_previous_one_may_have`. **Not detected:** a sink's very first part, and a custom sink without `list_cursors` |
+| `new_table_gets_no_lost_rows_of_the_previous_table` | Stalls: `new_table_gets_lost_rows_of_the_previous_one_only_on_request` |
+| `table_of_release_0_4_gets_no_output_of_an_intermediate_file_sink` | Stalls: `table_of_release_0_4_gets_the_output_of_an_intermediate_sink_only_on_request` |
+| `load_after_the_restore_delay_duplicates_no_row` | Stalls: `truncated_table_is_filled_only_on_request` |
+| `rewind_repeats_no_row` (of a table from a dump) | Stalls: `rewind_repeats_rows_that_it_cannot_identify_only_on_request` |
+| `new_worker_keeps_the_name_order_after_a_consumer_removed_the_kept_files` | Fixed, and moved to `test_kept_files.py` |
+| `rewind_withdraws_exactly_the_records_that_are_computed_again`, `rewind_withdraws_output_if_the_rotated_file_was_never_read`, `rewind_withdraws_output_of_a_sink_that_was_added_with_its_source` | The job already stalled, and the user chooses between `keep_` and `withdraw_` for whole commits. That is now the [documented limit](../docs/connectors.md#a-sink-that-is-ahead-of-the-store); `test_rewind_plan.py` checks both |
+| `resubmitted_job_of_release_0_4_repeats_no_output` | **Precondition, not detected:** [back up after the upgrade](../docs/backup.md#back-up) |
+
+Tests that refill an empty table, or rewind rows that cannot be identified, now run the printed command first (`PublishingJob.confirms_refills`, `run_printed_command`). Their expected rows are unchanged.
+
+## What cannot be verified is refused
+
+| Removed (x) | Replacement or contract |
+| --- | --- |
+| `recreated_topic_without_the_first_and_the_last_read_offset_is_read_from_its_start`, `recreated_topic_with_a_gap_at_the_only_known_offset_is_read_from_its_start` | `log_without_any_known_message_is_refused_unless_the_topic_is_assumed` in `test_kafka_logs.py` |
+| `changed_default_keeps_a_value_that_release_0_4_stored` | `changed_default_is_refused_if_the_struct_lost_the_option_earlier` and `defaults_that_cannot_be_compared_need_acceptance` in `test_omitted_defaults.py`. **Precondition:** such a default does not depend on the host |

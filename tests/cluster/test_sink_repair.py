@@ -3,6 +3,7 @@
 import argparse
 import json
 import re
+from contextlib import closing
 
 import duckdb
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from streamscale.cli import repair_sink
 from streamscale.cluster.api import RollbackRequest
 from streamscale.errors import InvalidInputError
+from tests.support.black_box import Cluster
 from tests.support.cluster import OutputReader, start_cluster, submit_file
 from tests.support.waiting import wait_until
 
@@ -69,3 +71,30 @@ def test_rollback_that_removes_a_stalled_sink_needs_drop_state(tmp_path):
             client.roll_back_job("copy", RollbackRequest(expected_version=2, version=1))
         client.roll_back_job("copy", RollbackRequest(expected_version=2, version=1, dropped_state=("table",)))
         wait_until(lambda: client.get_job("copy").status.state == "running")
+
+
+def test_new_destination_waits_for_a_decision_on_output_that_the_previous_one_may_have(tmp_path):
+    def submit_job(directory):
+        cluster.submit_job(f'job.source("events", JsonLinesSource("input")).sink("out", JsonLinesSink("{directory}"))')
+
+    def read_ids(directory):
+        paths = sorted((tmp_path / directory).glob("*.jsonl"))
+        return [json.loads(line)["id"] for path in paths for line in path.read_text().splitlines()]
+
+    with closing(Cluster(tmp_path)) as cluster:
+        cluster.start()
+        submit_job("old")
+        for value in (0, 1):
+            cluster.append_records([{"id": value}])
+            wait_until(lambda count=value + 1: len(read_ids("old")) == count)
+        (tmp_path / "old").rename(tmp_path / "unmounted")
+        (tmp_path / "old").touch()
+        cluster.append_records([{"id": 2}])
+        wait_until(lambda: "cannot publish" in cluster.get_status()["reason"], interval_s=0.5)
+        submit_job("new")
+        match = wait_until(lambda: re.search(r"--rewind (moved_\d+)", cluster.get_status()["reason"]), interval_s=0.5)
+        assert read_ids("new") == []
+        cluster.run_command("repair-sink", "case", "out", "--rewind", match[1])
+        cluster.append_records([{"id": 3}])
+        wait_until(lambda: len(read_ids("new")) >= 2)
+        assert (read_ids("unmounted"), read_ids("new")) == ([0, 1], [2, 3])

@@ -76,3 +76,16 @@ def test_second_restore_finds_files_with_a_sort_epoch(directory, prefix, expecte
     request_rewind(f"{KEEP_PREFIX}{LOST},{prefix}{LATEST}")
     publish_epochs(directory, lineage, [4, 5, 7, 8], 200)
     assert consume_ids(directory) == expected
+
+
+def test_new_worker_keeps_the_name_order_after_a_consumer_removed_the_kept_files(tmp_path):
+    publish_epochs(tmp_path, Lineage("id").enter_term(LOST, 2), [9])
+    request_rewind(KEEP_PREFIX + LOST)
+    old_publisher = create_publisher(JsonLinesSink(tmp_path), RESTORED_LINEAGE)
+    publish_ids(old_publisher, 4, 104)
+    consumed_ids = consume_ids(tmp_path)
+    new_publisher = create_publisher(JsonLinesSink(tmp_path), RESTORED_LINEAGE)
+    publish_ids(new_publisher, 5, 105)
+    publish_ids(old_publisher, 6, 106)
+    publish_ids(new_publisher, 7, 107)
+    assert consumed_ids + consume_ids(tmp_path) == [9, 104, 105, 106, 107]

@@ -23,6 +23,7 @@ from streamscale.records.encoding import encode_batch
 from tests.checkpoint.logs import SHARD, commit_entry
 from tests.support.manifest_log import take_over_log
 from tests.support.services import run_sql
+from tests.support.sink_repairs import EMPTY_TABLE_STALL, run_printed_command
 from tests.support.waiting import wait_until
 
 WORKER_COUNT = 2
@@ -30,6 +31,7 @@ WORKER_COUNT = 2
 
 class PublishingJob:
     has_inline_output = False
+    confirms_refills = True  # see test_sink_repairs.py
 
     def __init__(self, store, dsn):
         self.store, self.dsn, self.epoch, self.dead_letters = store, dsn, 0, []
@@ -38,7 +40,7 @@ class PublishingJob:
         self.log = take_over_log(objects)
         store.put(objects.get_job_marker_path("job"), b"")
         run_sql(dsn, "CREATE TABLE events (sequence serial, worker int, epoch int)")
-        self.queue = PublicationQueue({})
+        self.queue, self.lineage = PublicationQueue({}), Lineage("id")
         self.restart_workers()
 
     def restart_workers(self):
@@ -47,7 +49,7 @@ class PublishingJob:
 
     def start_attempt(self):
         self.publishers = [
-            Publisher("job", 512, sinks, self.store, Lineage("id"), mock.Mock(), repetitions)
+            Publisher("job", 512, sinks, self.store, self.lineage, mock.Mock(), repetitions)
             for sinks, repetitions in self.workers
         ]
 
@@ -70,6 +72,8 @@ class PublishingJob:
         """Exchange receipts with the publisher as a coordinator does."""
         publisher.receipts = self.announced_receipts
         epoch = publisher.publish_next()
+        if self.confirms_refills and EMPTY_TABLE_STALL in publisher.stall_reason:
+            run_printed_command(publisher.stall_reason)
         if publisher.new_receipt:
             self.queue.add_receipt(*publisher.new_receipt)
         return epoch
@@ -162,7 +166,7 @@ def test_rollback_does_not_end_the_repetition_of_lost_rows(job, rollback_count):
 
 
 def test_rewind_that_the_replica_lacks_is_repeated(job, monkeypatch):
-    monkeypatch.setattr(get_context(), "variables", {get_rewind_variable("output"): "abandoned"})
+    monkeypatch.setattr(get_context(), "variables", {get_rewind_variable("output"): "abandoned,repeat_abandoned"})
     job.run_epochs(1)
     run_sql(job.dsn, "INSERT INTO streamscale_cursors VALUES ('id/abandoned', 'job', 'output', 0, 100)")
     job.create_replica()

@@ -20,6 +20,7 @@ from streamscale.records.encoding import encode_batch
 from tests.checkpoint.logs import commit_entry
 from tests.connectors.test_postgres_failover import PublishingJob
 from tests.support.services import run_sql
+from tests.support.sink_repairs import run_printed_command
 
 
 class OrderJob(PublishingJob):
@@ -146,6 +147,9 @@ def test_idle_parent_without_cursors_is_filled_after_the_restore_delay(job, monk
     job.run_worker()
     assert job.get_results() == ([], [], [])
     monkeypatch.setattr(postgres, "RESTORE_DELAY_S", 0)
+    job.run_worker()
+    assert job.get_results() == ([], [], [])
+    run_printed_command(job.groups[0].stall_reason, "lost_")
     job.run_worker()
     assert job.get_results() == ([1], [1], [])
 

@@ -10,6 +10,7 @@ from streamscale.connectors import PostgresSink
 from streamscale.connectors.postgres import transactions as postgres_transactions
 from tests.connectors.test_publisher import create_publisher, publish_ids
 from tests.support.services import run_sql
+from tests.support.sink_repairs import run_printed_command
 
 LINEAGE = Lineage("id").enter_term("a1", 0)
 PLAIN_TABLE = "CREATE TABLE output (id int);"
@@ -30,8 +31,13 @@ def publish_epochs(dsn, *epochs, lineage=LINEAGE):
         assert publish_ids(publisher, epoch, epoch) == epoch, publisher.stall_reason
 
 
-def rewind_and_select(dsn, last_epoch=1):
-    publish_epochs(dsn, last_epoch + 1, lineage=LINEAGE.enter_term("b2", last_epoch))
+def rewind_and_select(dsn, last_epoch=1, is_exact=True, sink_dsn=None):
+    """Unless the sink can identify every row, it first stalls."""
+    publisher = create_publisher(PostgresSink(sink_dsn or dsn, "output"), LINEAGE.enter_term("b2", last_epoch))
+    assert bool(publish_ids(publisher, last_epoch + 1, last_epoch + 1)) == is_exact, publisher.stall_reason
+    if not is_exact:
+        run_printed_command(publisher.stall_reason, "repeat_")
+        assert publisher.publish_next() == last_epoch + 1
     return [value for (value,) in run_sql(dsn, "SELECT id FROM output ORDER BY id")]
 
 
@@ -52,7 +58,7 @@ def test_rewind_keeps_rows_that_others_wrote_or_changed(postgres_dsn, monkeypatc
     publish_epochs(postgres_dsn, 4, 5)
     run_sql(postgres_dsn, "UPDATE output SET id = 40 WHERE id = 4")
     run_sql(postgres_dsn, "VACUUM FULL output, streamscale_cursors")
-    assert rewind_and_select(postgres_dsn) == [1, *[2] * 1001, 3, 40]
+    assert rewind_and_select(postgres_dsn, is_exact=False) == [1, *[2] * 1001, 3, 40]
 
 
 @pytest.mark.parametrize(("epochs", "expected"), [([2], [0, 2, 2]), ([1, 2], [0, 1, 2, 2]), ([2, 3], [0, 2])])
@@ -65,7 +71,7 @@ def test_rewind_keeps_a_dump_that_was_loaded_under_a_recorded_transaction_id(pos
         UPDATE streamscale_cursors SET sink = CASE
             WHEN epoch = 2 AND sink <> 'output' THEN 'a1/' || txid_current() || '/output' ELSE sink END""",
     )
-    assert rewind_and_select(postgres_dsn) == expected
+    assert rewind_and_select(postgres_dsn, is_exact=False) == expected
 
 
 @pytest.mark.parametrize(
@@ -82,7 +88,7 @@ def test_rewind_completes_without_a_deletion_that_would_fail_or_cascade(postgres
     run_sql(postgres_dsn, "CREATE TABLE output (id int, position serial UNIQUE)")
     publish_epochs(postgres_dsn, 1, 2)
     run_sql(postgres_dsn, statement)
-    assert rewind_and_select(postgres_dsn) == [1, 2, 2]
+    assert rewind_and_select(postgres_dsn, is_exact=False) == [1, 2, 2]
 
 
 def test_rewind_keeps_rows_that_a_trigger_wrote(postgres_dsn):
@@ -95,7 +101,7 @@ def test_rewind_keeps_rows_that_a_trigger_wrote(postgres_dsn):
     )
     publish_epochs(postgres_dsn, 1, 2)
     run_sql(postgres_dsn, "DROP TRIGGER add_id ON output")
-    assert rewind_and_select(postgres_dsn) == [2, 13]
+    assert rewind_and_select(postgres_dsn, is_exact=False) == [2, 13]
 
 
 @pytest.mark.parametrize("privileges", ["SELECT, INSERT, UPDATE", "ALL"])
@@ -105,9 +111,8 @@ def test_rewind_needs_no_further_privilege(postgres_dsn, privileges):
     publish_epochs(postgres_dsn, 1)
     grants = f"GRANT INSERT ON output TO {role}; GRANT {privileges} ON streamscale_cursors TO {role}"
     run_sql(postgres_dsn, f"CREATE ROLE {role}; {grants}")
-    for lineage in (LINEAGE, LINEAGE.enter_term("b2", 1)):
-        publish_epochs(f"{postgres_dsn}?options=-crole%3D{role}", 2, lineage=lineage)
-    assert run_sql(postgres_dsn, "TABLE output") == [(1,), (2,), (2,)]
+    publish_epochs(role_dsn := f"{postgres_dsn}?options=-crole%3D{role}", 2)
+    assert rewind_and_select(postgres_dsn, is_exact=False, sink_dsn=role_dsn) == [1, 2, 2]
 
 
 def test_only_recent_transactions_are_kept(postgres_dsn, monkeypatch):
@@ -155,4 +160,4 @@ def test_rewind_after_alter_column_type_deletes_only_identified_rows(postgres_ds
     publish_epochs(postgres_dsn, 1, 2)
     run_sql(postgres_dsn, f"ALTER TABLE output ALTER COLUMN {change}")
     publish_epochs(postgres_dsn, 3)
-    assert rewind_and_select(postgres_dsn) == expected
+    assert rewind_and_select(postgres_dsn, is_exact=expected == [1, 2]) == expected

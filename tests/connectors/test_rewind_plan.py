@@ -75,6 +75,7 @@ def test_log_records_what_previous_versions_omitted_or_published(object_store):
     deploy_version(job, 2, "moved", "stalled", "added")
     lineage = ShardState(job.log.state.encode_snapshot()).get_job("job").lineage
     assert lineage.previous_version_epochs == {"moved": 1, "stalled": 0, "added": 2}
+    assert lineage.sink_handovers == {"moved": (1, 2)}
 
 
 def list_kept_terms(monkeypatch, source, submitted_at_s):

@@ -16,6 +16,7 @@ import pytest
 
 from streamscale import get_context
 from streamscale.api.connectors import RejectedRecordsError
+from streamscale.api.sink_repair import RepairRequiredError
 from streamscale.checkpoint.lineage import Lineage
 from streamscale.connectors import JsonLinesSink, ParquetSink
 from streamscale.connectors.rolling import roller
@@ -25,6 +26,7 @@ from streamscale.storage.base import ObjectNotFoundError, StoreUnavailableError
 from streamscale.storage.factory import open_store
 from tests.support.cluster import rescale_and_wait, start_cluster, submit_file, wait_for_state
 from tests.support.output_parts import build_part
+from tests.support.sink_repairs import run_printed_command
 from tests.support.waiting import wait_until
 
 EMPTY_PART = build_part(0, [])
@@ -176,6 +178,9 @@ def test_cursors_include_rolled_and_staged_parts_and_can_be_rewound(url):
     sink.flush_output(EMPTY_PART, is_final=True)
     sink.publish(build_part(3, [2], term_id="second"))
     assert sink.list_cursors(EMPTY_PART) == {"first": 5, "second": 3}
+    with pytest.raises(RepairRequiredError, match="repeat_first") as raised:
+        sink.rewind_cursors(EMPTY_PART, {"first": 2})
+    run_printed_command(str(raised.value))
     sink.rewind_cursors(EMPTY_PART, {"first": 2})
     assert sink.list_cursors(EMPTY_PART) == {"first": 2, "second": 3}
     sink.flush_output(EMPTY_PART, is_final=True)

@@ -23,6 +23,7 @@ from streamscale.connectors import JsonLinesSink, KafkaSink, ParquetSink, Postgr
 from streamscale.engine.publishing.publisher import Publisher
 from streamscale.records.encoding import encode_batch
 from tests.support.services import run_sql
+from tests.support.sink_repairs import run_printed_command
 from tests.support.waiting import wait_until
 
 LINEAGE = Lineage("id").enter_term("a1", 0)
@@ -170,7 +171,11 @@ def test_sink_that_is_ahead_of_a_restored_store_stalls_until_it_is_rewound(desti
     wait_until(lambda: publisher.publish_next() or "is ahead" in publisher.stall_reason)
     assert destination.read_ids() == [1, 2]
     get_context().variables[get_rewind_variable("output")] = "a1"
-    wait_until(publisher.publish_next)
+    wait_until(lambda: publisher.publish_next() or "cannot withdraw" in publisher.stall_reason)
+    if publisher.stall_reason:
+        assert destination.read_ids() == [1, 2]
+        run_printed_command(publisher.stall_reason)
+        wait_until(publisher.publish_next)
     assert destination.read_ids()[-1] == 7
 
 

@@ -1,19 +1,11 @@
 import time
 
-import msgspec
 import pytest
 
-from streamscale.engine.operators.value_codec import ValueCodec
 from streamscale.engine.worker import epoch_guard
 from tests.engine.operators.test_operators import define_job
 from tests.engine.worker.test_epoch_bounds import run_guarded_epoch
 from tests.support.workers import WorkerHarness
-
-
-@pytest.mark.xfail(reason="A changed default alters state from 0.4 that omits defaults", strict=True)
-def test_changed_default_keeps_a_value_that_release_0_4_stored():
-    old, new = (msgspec.defstruct("State", [("credit", int, default)], omit_defaults=True) for default in (100, 0))
-    assert ValueCodec(new).decode_values([msgspec.msgpack.encode(old(100))]) == [new(100)]
 
 
 @pytest.mark.xfail(reason="A batch function's sudden cost gets its worker killed", strict=True, raises=AssertionError)

@@ -46,12 +46,20 @@ class SourceStart(NamedTuple):
     latest_epoch: int  # later than first_epoch if its offsets were reset
 
 
+class SinkHandover(NamedTuple):
+    """The latest change of the code's version, for a sink that had published."""
+
+    published_epoch: int  # the last one in a receipt of an earlier version
+    last_epoch: int  # the last one that an earlier version committed
+
+
 class Lineage(msgspec.Struct, frozen=True):
     job_id: str = ""  # empty for a job that was first submitted in format version 1
     terms: tuple[TermStart, ...] = ()  # oldest first; earlier epochs belong to LEGACY_TERM_ID
     # By sink: the last epoch that earlier versions of the code committed without the sink, or published themselves.
     previous_version_epochs: dict[str, int] = {}
     source_starts: dict[str, SourceStart] = {}  # of each source that has ever had committed offsets
+    sink_handovers: dict[str, SinkHandover] = {}
 
     def get_term_id(self, epoch: int) -> str:
         """Return the term that committed epoch. Epochs that are not committed yet belong to the latest term."""
@@ -70,6 +78,10 @@ class Lineage(msgspec.Struct, frozen=True):
 
     def record_previous_version_epochs(self, epochs: dict[str, int]) -> Self:
         return msgspec.structs.replace(self, previous_version_epochs=self.previous_version_epochs | epochs)
+
+    def record_sink_handovers(self, published_epochs: dict[str, int], last_epoch: int) -> Self:
+        handovers = {sink: SinkHandover(epoch, last_epoch) for sink, epoch in published_epochs.items()}
+        return msgspec.structs.replace(self, sink_handovers=self.sink_handovers | handovers)
 
     def record_source_starts(self, head_epoch: int, positioned: Collection[str], advancing: Collection[str]) -> Self:
         """positioned has the sources with offsets at head_epoch, and advancing those that the next checkpoint has."""

@@ -34,6 +34,9 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
     destination_id: str = ""  # see Sink.get_receipt_destination_id
     first_epoch: int = 0  # from it on, this destination received all output
     periods: tuple[DestinationPeriod, ...] = ()  # oldest first; a worker reports only the one that it starts
+    table_id: str = ""  # a hash of the name of a PostgreSQL sink's table
+    # The epoch and the indexes of the last parts that the same database got under another table_id.
+    table_change: tuple[int, tuple[int, ...]] | None = None
 
     def merge_receipt(self, later: Self) -> Self:
         first_epoch, part_indexes = later.first_epoch, later.part_indexes
@@ -51,7 +54,15 @@ class SinkReceipt(msgspec.Struct, frozen=True, array_like=True):
         # Only the first worker of a period is sure to read the cursors before they advance, so the highest one counts.
         by_start = {period[:2]: period for period in sorted(periods) if period.first_epoch <= first_epoch}
         recent = tuple(by_start.values())[-_MAX_PERIOD_COUNT:]
-        return msgspec.structs.replace(later, part_indexes=part_indexes, first_epoch=first_epoch, periods=recent)
+        change = self.table_change if later.periods else self.find_table_change(later.table_id)
+        return msgspec.structs.replace(
+            later, part_indexes=part_indexes, first_epoch=first_epoch, periods=recent, table_change=change
+        )
+
+    def find_table_change(self, table_id: str) -> tuple[int, tuple[int, ...]] | None:
+        """Return table_change as of the next part, if that goes to table_id in the same database."""
+        is_changed = self.table_id and table_id and self.table_id != table_id
+        return (self.epoch, self.part_indexes) if is_changed else self.table_change
 
     def is_needed_by_workers(self) -> bool:
         """Return whether the sink has ever had a destination that verifies its output."""

@@ -177,7 +177,7 @@ class CommittedJob(msgspec.Struct):
         epochs = self.lineage.previous_version_epochs
         self.lineage = self.lineage.record_previous_version_epochs(
             {sink: max(receipt.epoch, epochs.get(sink, 0)) for sink, receipt in receipts.items()}
-        )
+        ).record_sink_handovers({sink: receipt.epoch for sink, receipt in receipts.items()}, self.epoch)
 
     def apply_commit(self, commit: JobCommit) -> None:
         if self.savepoints and self.savepoints[-1].attempt == self.attempt:

@@ -2,7 +2,16 @@
 
 import argparse
 
-from streamscale.api.sink_repair import KEEP_PREFIX, WITHDRAW_PREFIX, get_dead_letter_variable, get_rewind_variable
+from streamscale.api.sink_repair import (
+    KEEP_PREFIX,
+    LOST_PREFIX,
+    MOVED_PREFIX,
+    REPEAT_PREFIX,
+    SKIP_PREFIX,
+    WITHDRAW_PREFIX,
+    get_dead_letter_variable,
+    get_rewind_variable,
+)
 from streamscale.cli.arguments import Subparsers
 from streamscale.cli.connection import add_client_parser, create_client
 from streamscale.errors import InvalidInputError
@@ -34,7 +43,9 @@ def run_repair_sink(arguments: argparse.Namespace) -> None:
     if arguments.rewind is not None:
         change = {get_rewind_variable(sink): arguments.rewind}
         message = f"Sink {sink} will publish everything after the restored checkpoint again."
-        if KEEP_PREFIX in arguments.rewind:
+        if any(prefix in arguments.rewind for prefix in (LOST_PREFIX, MOVED_PREFIX, REPEAT_PREFIX, SKIP_PREFIX)):
+            message = f"Sink {sink} will continue with the choice {arguments.rewind!r}."
+        elif KEEP_PREFIX in arguments.rewind:
             message = f"Sink {sink} will continue, and keep the output of the terms with {KEEP_PREFIX!r}."
         elif WITHDRAW_PREFIX in arguments.rewind:
             message = f"Sink {sink} will withdraw the output of those terms, even if the job does not compute it again."

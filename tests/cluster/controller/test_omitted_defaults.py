@@ -85,6 +85,22 @@ async def test_change_that_alters_no_kept_value_is_accepted(tmp_path, object_sto
         assert leader.table.jobs["job"].record.version == version + 1
 
 
+async def test_changed_default_is_refused_if_the_struct_lost_the_option_earlier(tmp_path, object_store):
+    async with open_leader(tmp_path, object_store) as leader:
+        await submit_legacy_job(leader)
+        request = build_request(NEW, omits=False, previous_graph=build_request(OLD, omits=False).graph)
+        with pytest.raises(InvalidInputError, match=REFUSAL):
+            await endpoints.submit_job(leader, "job", request)
+
+
+async def test_defaults_that_cannot_be_compared_need_acceptance(tmp_path, object_store):
+    async with open_leader(tmp_path, object_store) as leader:
+        await submit_legacy_job(leader)
+        with pytest.raises(InvalidInputError, match=r"cannot be compared.* --keep-state sum"):
+            await endpoints.submit_job(leader, "job", build_request(NEW))
+        await endpoints.submit_job(leader, "job", build_request(NEW, kept_state=("sum",)))
+
+
 async def test_rollback_of_an_accepted_change_needs_acceptance_too(tmp_path, object_store):
     async with open_leader(tmp_path, object_store) as leader:
         await submit_legacy_job(leader)

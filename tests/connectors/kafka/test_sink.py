@@ -12,6 +12,7 @@ import pytest
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from streamscale.api.connectors import RejectedRecordsError
+from streamscale.api.sink_repair import RepairRequiredError
 from streamscale.connectors import KafkaSink
 from streamscale.connectors.kafka import cursor_topic
 from streamscale.connectors.kafka.message_keys import decode_key, encode_key
@@ -19,6 +20,7 @@ from streamscale.connectors.kafka.messages import Messages
 from streamscale.connectors.kafka.writer import TransactionalWriter
 from streamscale.errors import InvalidInputError
 from tests.support.output_parts import build_part
+from tests.support.sink_repairs import run_printed_command
 from tests.support.waiting import wait_until
 
 # The methods of TransactionalWriter after which a worker is paused or killed, and the number of the call.
@@ -169,6 +171,9 @@ def test_rewind_lowers_the_listed_cursor_but_repeats_no_part(kafka):
     sink = create_sink(kafka, topic)
     for part in parts:
         sink.publish(part)
+    with pytest.raises(RepairRequiredError, match="repeat_first") as raised:
+        create_sink(kafka, topic).rewind_cursors(parts[0], {"first": 1})
+    run_printed_command(str(raised.value))
     (restored := create_sink(kafka, topic)).rewind_cursors(parts[0], {"first": 1})
     restored.publish(parts[0])
     wait_until(lambda: create_sink(kafka, topic).list_cursors(parts[0]) == {"first": 1})

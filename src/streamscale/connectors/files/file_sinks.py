@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from streamscale.api.connectors import OutputPart
+from streamscale.api.sink_repair import require_repetition_consent
 from streamscale.buffers import Buffer
 from streamscale.connectors.atomic_sink import AtomicSink
 from streamscale.connectors.extras import require_extra
@@ -105,7 +106,8 @@ class FileSink(AtomicSink):
         if not (term_ids := list_kept_term_ids(part.sink)) or path.exists():
             return path
         if (key := (_format_prefix(part), *part.known_term_ids[-1:], *term_ids)) not in self._kept_files:
-            self._kept_files[key] = KeptFiles(_format_prefix(part), self._list_files(part), term_ids)
+            cursors = self._get_cursors(part).list_epochs()
+            self._kept_files[key] = KeptFiles(_format_prefix(part), self._list_files(part), cursors, term_ids)
         return path.with_name(self._kept_files[key].select_name(path.name, part.term_id, part.epoch))
 
     def list_cursors(self, part: OutputPart) -> dict[str, int]:
@@ -118,6 +120,7 @@ class FileSink(AtomicSink):
 
     def rewind_cursors(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
         if self._rolled:
+            require_repetition_consent(part.job_name, part.sink, last_epochs, "rolled files also have other output")
             self._rolled.get_roller(part).rewind_cursors(last_epochs)
             return
         for name, term_id, epoch, _ in self._list_files(part):

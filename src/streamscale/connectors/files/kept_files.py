@@ -6,8 +6,7 @@ A restored job repeats epochs. Until it has passed those of the kept files, a na
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
-from streamscale.api.context import get_context
-from streamscale.api.sink_repair import KEEP_PREFIX, get_rewind_variable
+from streamscale.api.sink_repair import KEEP_PREFIX, list_rewind_names
 from streamscale.checkpoint.lineage import parse_term_time_s
 
 # Follows a sort epoch. It exceeds every part index.
@@ -22,16 +21,21 @@ class PublishedFile(NamedTuple):
 
 
 def list_kept_term_ids(sink: str) -> list[str]:
-    names = get_context().variables.get(get_rewind_variable(sink), "").split(",")
-    return [name.removeprefix(KEEP_PREFIX) for name in names if name.startswith(KEEP_PREFIX)]
+    return [name.removeprefix(KEEP_PREFIX) for name in list_rewind_names(sink) if name.startswith(KEEP_PREFIX)]
 
 
 class KeptFiles:
-    def __init__(self, prefix: str, files: Iterable[PublishedFile], kept_term_ids: Collection[str]) -> None:
-        """prefix precedes the epochs in the names of files."""
+    def __init__(
+        self,
+        prefix: str,
+        files: Iterable[PublishedFile],
+        cursors: Iterable[tuple[str, int]],
+        kept_term_ids: Collection[str],
+    ) -> None:
+        """prefix precedes the epochs in the names of files. cursors, of terms and epochs, outlast removed files."""
         self._prefix = prefix
         self._published_names: dict[str, str] = {}  # those with a sort epoch, by the name without it
-        self._sort_epoch = 0
+        self._sort_epoch = max((epoch for term_id, epoch in cursors if term_id in kept_term_ids), default=0)
         self._latest_term_time_s = max(map(parse_term_time_s, kept_term_ids))
         for name, term_id, epoch, sort_epoch in files:
             if sort_epoch:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from streamscale.api.connectors import OutputPart
+from streamscale.api.sink_repair import require_repetition_consent
 from streamscale.connectors.atomic_sink import AtomicSink
 from streamscale.connectors.extras import require_extra
 from streamscale.connectors.formats.base import MessageFormat
@@ -70,6 +71,7 @@ class KafkaSink(AtomicSink):
         return self._get_session(part).list_cursors(part)
 
     def rewind_cursors(self, part: OutputPart, last_epochs: Mapping[str, int]) -> None:
+        require_repetition_consent(part.job_name, part.sink, last_epochs, "Kafka cannot delete messages")
         self._get_session(part).rewind_cursors(part, last_epochs)
 
     def _get_session(self, part: OutputPart) -> "SinkSession":

@@ -21,7 +21,9 @@ from streamscale.api.connectors import (
     RestorePendingError,
     SinkBehindError,
 )
+from streamscale.api.sink_repair import require_repetition_consent
 from streamscale.connectors.postgres.chunks import SELECT_BOUND, get_bound_epoch, select_remainder
+from streamscale.connectors.postgres.errors import EmptyTableError
 from streamscale.connectors.postgres.row_locks import build_row_locks
 from streamscale.connectors.postgres.second_database import RECORD_RECEIPT, SELECT_RECEIPTS
 from streamscale.connectors.postgres.statements import KEY_GROUPS_SETTING, SEND_NOTICE, InsertBuilder
@@ -263,9 +265,17 @@ class PostgresSession:
             commit_ids = (_format_commit_id(part, term_id, each) for each in (epoch + 1, sys.maxsize))
             deletion = builder.build_deletion(*commit_ids)
             if not conflict_columns:
-                deletion += b";" + self._transactions.build_deletion(part, term_id, epoch)
+                statements, is_complete = self._transactions.build_deletion(part, term_id, epoch)
+                if not (is_complete or builder.has_row_identity()) and self._has_unmarked_output(part, term_id, epoch):
+                    reason = "the table has neither upsert_on nor a column streamscale_commit that identifies its rows"
+                    require_repetition_consent(part.job_name, part.sink, last_epochs, reason)
+                deletion += b";" + statements
             with self._report_notices(part):
                 self._connection.execute(rewind + deletion)
+
+    def _has_unmarked_output(self, part: OutputPart, term_id: str, last_epoch: int) -> bool:
+        """Another worker may have rewound the sink meanwhile."""
+        return self._may_have_rows(part) and self.list_cursors(part).get(term_id, 0) > last_epoch
 
     def list_receipts(self, part: OutputPart, database_id: str) -> list[tuple[str, int, int]]:
         return self._fetch_rows(self._format_query(SELECT_RECEIPTS, part, database_id=database_id))
@@ -352,9 +362,9 @@ class PostgresSession:
             self._require_restore_delay(part)
         # A server loses a suffix of its transactions, so it has all epochs before its latest one.
         first_epoch = max(cursors.values(), default=0) or (part.previous.first_epoch if part.previous else 0)
-        if cursors or is_idempotent or not self._may_have_rows(part):
+        if cursors or is_idempotent:
             return SinkBehindError(first_epoch, incident_id)
-        return CursorsLostError(first_epoch, incident_id)
+        return (CursorsLostError if self._may_have_rows(part) else EmptyTableError)(first_epoch, incident_id)
 
     def _may_have_rows(self, part: OutputPart) -> bool:
         query = self._format_query(_MAY_HAVE_ROWS, part, table=self._table, name=self._table.as_string())

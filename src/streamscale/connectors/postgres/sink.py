@@ -7,6 +7,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
+import xxhash
+
 from streamscale.api.connectors import OutputPart, RestorePendingError, Sink, SinkBehindError
 from streamscale.api.custom_publication import CustomPublication
 from streamscale.connectors.atomic_sink import AtomicSink, find_active_part, get_part_identity
@@ -135,6 +137,9 @@ class PostgresSink(AtomicSink):
         _database_ids[destination_id] = compute_destination_id(self._dsn, "")
         return destination_id
 
+    def get_table_id(self) -> str:
+        return xxhash.xxh32_hexdigest(self._table.encode())
+
     def verify_previous_output(self, part: OutputPart) -> None:
         with self._use_session(part, is_read_only=True) as session:
             session.verify_previous_output(part)
@@ -143,7 +148,7 @@ class PostgresSink(AtomicSink):
     def verify_before_write(self, part: OutputPart) -> None:
         """Like verify_previous_output, but without cursors it raises SinkBehindError after RESTORE_DELAY_S."""
         with self._use_session(part) as session:
-            session.verify_previous_output(part)
+            session.verify_previous_output(part, is_idempotent=bool(self._conflict_columns))
 
     @contextmanager
     def _use_session(self, part: OutputPart, is_read_only: bool = False) -> Iterator["PostgresSession"]:

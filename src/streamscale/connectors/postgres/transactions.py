@@ -57,6 +57,16 @@ SELECT id, record_count FROM (
 ) AS recorded
 WHERE count = 1 AND sink = concat_ws('/', {{term_id}}, id, {{sink}}) AND epoch > {{epoch}} AND {_HAS_UNIQUE_IDS}
 """
+# The records reach the latest cursor of the term, and none after epoch was pruned.
+_COUNT_LOST_TRANSACTIONS = f"""
+SELECT count(*) FILTER (WHERE split_part(sink, '/', 1) = {{term_id}} AND epoch > {{epoch}}),
+    (min(epoch) <= {{epoch}} OR count(*) < {{count}} / 2)
+    AND max(epoch) FILTER (WHERE split_part(sink, '/', 1) = {{term_id}}) >= (
+        SELECT max(epoch) FROM {{cursors}} WHERE {IS_NOT_TRANSACTION_ROW} AND job = {{job}} AND sink = {{sink}}
+        AND split_part(cluster_id, '/', 1) = {{cluster_id}} AND split_part(cluster_id, '/', 2) = {{term_id}}
+    )
+FROM {_OWN_TRANSACTIONS}
+"""
 _LOST_ROWS = f"""
 {{table}} WHERE ctid >= {{start}}::tid AND ctid < {{end}}::tid
 AND xmin::text IN (SELECT id FROM ({_SELECT_LOST_TRANSACTIONS}) AS lost)
@@ -91,12 +101,15 @@ class TransactionHistory:
         values = {"term_id": part.term_id, "epoch": part.epoch, "record_count": len(part.batch)}
         return pruning + self._format_query(_RECORD_TRANSACTION, part, **values) if self._is_enabled else b""
 
-    def build_deletion(self, part: OutputPart, term_id: str, last_epoch: int) -> bytes:
-        """Return statements that delete the rows that the sink provably inserted in term_id after last_epoch."""
+    def build_deletion(self, part: OutputPart, term_id: str, last_epoch: int) -> tuple[bytes, bool]:
+        """Return statements that delete the rows that the sink provably inserted in term_id after last_epoch.
+
+        Also return whether those are all that it inserted.
+        """
         values = {"term_id": term_id, "epoch": last_epoch}
         record_counts = dict(self._fetch_rows(self._format_query(_SELECT_LOST_TRANSACTIONS, part, **values)))
         if not record_counts or not self._can_delete_rows(part):
-            return b""
+            return b"", False
         row_counts, selections = Counter[str](), []
         for bounds in self._list_block_ranges(part):
             selection = self._format_query(_LOST_ROWS, part, **values, **bounds)
@@ -105,8 +118,14 @@ class TransactionHistory:
                 selections.append(selection)
             part.report_progress()
         if any(count > record_counts.get(transaction_id, 0) for transaction_id, count in row_counts.items()):
-            return b""
-        return b"".join(b"DELETE FROM %b;%b" % (selection, SEND_NOTICE) for selection in selections)
+            return b"", False
+        count, has_all_epochs = self._fetch_rows(
+            self._format_query(_COUNT_LOST_TRANSACTIONS, part, **values, count=_MAX_TRANSACTION_COUNT)
+        )[0]
+        is_complete = (
+            has_all_epochs and count == len(record_counts) and row_counts.total() == sum(record_counts.values())
+        )
+        return b"".join(b"DELETE FROM %b;%b" % (selection, SEND_NOTICE) for selection in selections), is_complete
 
     def _can_delete_rows(self, part: OutputPart) -> bool:
         if not self._fetch_rows(self._format_query(f"SELECT {_IS_PLAIN_TABLE}", part))[0][0]:
@@ -128,4 +147,4 @@ class TransactionHistory:
     def _format_query(self, query: str, part: OutputPart, **values: Any) -> bytes:
         names = {"table": self._table, "name": self._table.as_string(), "cursors": self._cursor_table}
         identity = {"owner": f"transaction:{part.cluster_id}", "job": part.job_name, "sink": part.sink}
-        return SQL(query).format(**names, **identity, **values).as_bytes(self._connection)
+        return SQL(query).format(**names, **identity, cluster_id=part.cluster_id, **values).as_bytes(self._connection)

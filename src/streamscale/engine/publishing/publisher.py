@@ -31,9 +31,12 @@ from streamscale.api.record_indexes import attach_record_indexes
 from streamscale.api.sink_repair import (
     DEFERRAL_REASON,
     KEEP_PREFIX,
+    LEGACY_TERM_NAME,
     WITHDRAW_PREFIX,
+    RepairRequiredError,
+    format_rewind_command,
     get_dead_letter_variable,
-    get_rewind_variable,
+    list_rewind_names,
 )
 from streamscale.backoff import compute_backoff_s
 from streamscale.checkpoint.identity import load_cluster_id
@@ -43,10 +46,16 @@ from streamscale.checkpoint.receipts import DestinationPeriod, SinkReceipt
 from streamscale.checkpoint.recent_output import RecentOutput, find_output
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.connectors.atomic_sink import AtomicSink, register_active_part
+from streamscale.connectors.postgres.errors import EmptyTableError
 from streamscale.connectors.postgres.sink import PostgresSink, find_database_id
 from streamscale.connectors.rejections import InvalidValuesError
 from streamscale.engine.publishing.call_buffer import CallBuffer, UnidentifiedRecordError
 from streamscale.engine.publishing.destination_monitor import DestinationMonitor, find_loss, start_thread
+from streamscale.engine.publishing.moved_output import (
+    must_skip_moved_output,
+    require_move_consent,
+    require_refill_consent,
+)
 from streamscale.engine.publishing.rejection_history import RejectedIndexes, find_rejected_indexes, format_part_name
 from streamscale.engine.publishing.rewind_plan import find_unrepeated_terms
 from streamscale.engine.worker.dead_letters import complete_dead_letter
@@ -67,11 +76,6 @@ _SEARCH_WAIT_S = 2.0
 _PROGRESS_DELAY_S = 15.0
 # Of a queued part without content, at which the repetition for a sink without new output starts and ends.
 _PLACEHOLDER_INDEX = -1
-_LEGACY_TERM_NAME = "initial"
-
-
-class _RepairRequiredError(Exception):
-    """Publishing cannot continue until the user runs the command in the message."""
 
 
 class _SearchFailedError(Exception):
@@ -83,6 +87,7 @@ class Repetition(NamedTuple):
 
     error: SinkBehindError
     last_epoch: int
+    is_refill: bool = False  # of an empty table
 
 
 class Publisher:
@@ -247,7 +252,7 @@ class Publisher:
         except Exception as error:
             if isinstance(error, RestorePendingError):
                 self._report_total_loss(info.sink)
-            if isinstance(error, _RepairRequiredError):
+            if isinstance(error, RepairRequiredError):
                 self.stall_reason = f"sink {info.sink!r} {error}"
             else:
                 details = f"{get_error_message(error)}\n{format_job_traceback(error)}"
@@ -269,7 +274,7 @@ class Publisher:
         epoch = self._parts.pop(0).info.epoch  # It precedes that of info if lost parts were queued.
         if self._parts and self._parts[0].info.epoch == epoch:
             return None
-        for sink, (cause, last_epoch) in list(self._repetitions.items()):
+        for sink, (cause, last_epoch, _) in list(self._repetitions.items()):
             if last_epoch <= epoch and (sink, cause.incident_id) in self._incidents:
                 del self._repetitions[sink]
         return epoch
@@ -299,6 +304,8 @@ class Publisher:
             part.previous = previous._replace(first_epoch=min(previous.first_epoch, self._stored_epochs[part.sink]))
         repetition = self._repetitions.get(part.sink)
         if repetition and (part.sink, repetition.error.incident_id) not in self._incidents:
+            if repetition.is_refill and part.part_index == _PLACEHOLDER_INDEX and not self._list_cursors(part):
+                require_refill_consent(part, is_empty=True)
             self._start_search(part, repetition.error)
             return self._publish_oldest_part()
         if part.part_index == _PLACEHOLDER_INDEX:
@@ -334,8 +341,10 @@ class Publisher:
             self._reject_records(part, indexes, reasons, must_defer)
             return False
         except SinkBehindError as error:
-            if isinstance(error, CursorsLostError):
-                _require_repetition_consent(part)
+            if isinstance(error, CursorsLostError | EmptyTableError):
+                if isinstance(error, EmptyTableError):
+                    self._report_total_loss(part.sink)
+                require_refill_consent(part, isinstance(error, EmptyTableError))
             if (part.sink, error.incident_id) in self._incidents:
                 raise
             self._add_repetition(part.sink, error, part.epoch)
@@ -365,7 +374,9 @@ class Publisher:
     def _add_repetition(self, sink: str, error: SinkBehindError, last_epoch: int) -> None:
         previous = self._repetitions.get(sink, Repetition(error, 0))
         merged = SinkBehindError(min(error.first_epoch, previous.error.first_epoch), error.incident_id)
-        self._repetitions[sink] = Repetition(merged, max(last_epoch, previous.last_epoch))
+        self._repetitions[sink] = Repetition(
+            merged, max(last_epoch, previous.last_epoch), isinstance(error, EmptyTableError)
+        )
         self._verified_sinks.discard(sink)  # It may also have lost a rewind.
 
     def _report_total_loss(self, sink: str) -> None:
@@ -447,7 +458,8 @@ class Publisher:
         elif part.previous:
             periods.append(announced.build_next_period(part.epoch, self._stored_epochs[part.sink]))
             first_epoch = periods[0].first_whole_epoch
-        receipt = SinkReceipt(part.epoch, (part.part_index,), destination_id, first_epoch, tuple(periods))
+        table_id = _get_table_id(self._sinks[part.sink])
+        receipt = SinkReceipt(part.epoch, (part.part_index,), destination_id, first_epoch, tuple(periods), table_id)
         if part.sink in self._repetition_receipts:
             last_epoch, repeated = self._repetition_receipts[part.sink]
             self._repetition_receipts[part.sink] = last_epoch, repeated.merge_receipt(receipt)
@@ -512,12 +524,17 @@ class Publisher:
         self._unavailable_epoch = max(expired_epoch, self._parts[0].info.epoch if gaps else 0)
         if gaps and not _allows_dead_letters(sink, self._parts[0].info.epoch):
             self._incidents.remove((sink, error.incident_id))  # The retry searches again.
-            raise _RepairRequiredError(
+            raise RepairRequiredError(
                 f"cannot publish its output from epoch {error.first_epoch} again: {gaps[0]}. Restore that object, or "
                 f"skip its output with {self._format_dead_letter_command(sink)}"
             )
-        self._dead_letters += [DeadLetter(f"{error}, and {gap}", None, operator=sink) for gap in gaps]
         parts = self._get_receipt(sink, self._parts[0].info.epoch).select_own_output(parts, error.first_epoch)
+        try:
+            parts = self._remove_moved_output(sink, parts, error.first_epoch)
+        except Exception:
+            self._incidents.remove((sink, error.incident_id))
+            raise
+        self._dead_letters += [DeadLetter(f"{error}, and {gap}", None, operator=sink) for gap in gaps]
         queued_infos = {part.info for part in self._parts}
         parts = [part for part in parts if part.info not in queued_infos]
         self._repeated_infos.update(part.info for part in parts)
@@ -525,6 +542,39 @@ class Publisher:
         if expired_epoch >= max(1, error.first_epoch):
             reason = f"{error}, and output retention has deleted it up to epoch {expired_epoch}"
             self._dead_letters.append(DeadLetter(reason, None, operator=sink))
+
+    def _remove_moved_output(self, sink: str, parts: list[OutputRef], stored_epoch: int) -> list[OutputRef]:
+        """Return the parts to repeat. The user decides on those that may have gone to another table or destination."""
+        receipt, handover = self.receipts.get(sink, SinkReceipt()), self._lineage.sink_handovers.get(sink)
+        table_id = "" if self._departures.get(sink) else _get_table_id(self._sinks[sink])
+        if change := receipt.find_table_change(table_id):
+            last_epoch, indexes = change
+            moved = [
+                each
+                for each in parts
+                if (info := each.info).epoch < last_epoch or (info.epoch == last_epoch and info.part_index in indexes)
+            ]
+            is_missing = bool(moved) and not self._has_parts(sink, last_epoch, indexes)
+        elif handover and not receipt.is_needed_by_workers():  # After release 0.4, only another sink has published.
+            last_epoch = handover.published_epoch
+            moved = [each for each in parts if stored_epoch < each.info.epoch <= last_epoch]
+            is_missing = bool(moved)
+        else:
+            return parts
+        if not (is_missing and must_skip_moved_output(self._job_name, sink, last_epoch)):
+            return parts
+        self._unavailable_epoch = max(self._unavailable_epoch, last_epoch)
+        moved_infos = {each.info for each in moved}
+        return [each for each in parts if each.info not in moved_infos]
+
+    def _has_parts(self, sink: str, epoch: int, part_indexes: tuple[int, ...]) -> bool:
+        part = self._build_part(OutputInfo(sink, epoch, _PLACEHOLDER_INDEX, 0, 0), None)
+        part.previous = PreviousOutput(part.term_id, epoch, part_indexes, 0, is_same_destination=True)
+        try:
+            self._sinks[sink].verify_previous_output(part)
+        except (SinkBehindError, RestorePendingError):
+            return False
+        return True
 
     def _load_batch(self, reference: OutputRef) -> Batch | None:
         """Return None for a placeholder, and for a part that cannot be decoded and is replaced by a dead letter."""
@@ -537,7 +587,7 @@ class Publisher:
             reason = f"cannot decode {info.record_count} records of epoch {info.epoch}: {error}"
         if not (self._rejected_indexes or self._omit_earlier_rejections(self._build_part(info, None))):
             if not _allows_dead_letters(info.sink, info.epoch):
-                raise _RepairRequiredError(f"{reason}. To skip them, run {self._format_dead_letter_command(info.sink)}")
+                raise RepairRequiredError(f"{reason}. To skip them, run {self._format_dead_letter_command(info.sink)}")
             self._rejected_indexes.append(0)
             self._dead_letters.append(
                 DeadLetter(reason, None, format_part_name(info.epoch, info.part_index), 0, info.sink)
@@ -575,8 +625,8 @@ class Publisher:
 
     def _list_cursors(self, part: OutputPart) -> dict[str, int]:
         """Return the sink's cursors, without the lost commits whose output the user keeps."""
-        cursors, names = dict(self._sinks[part.sink].list_cursors(part)), _list_rewind_names(part.sink)
-        kept_terms = [term for term in cursors if KEEP_PREFIX + (term or _LEGACY_TERM_NAME) in names]
+        cursors, names = dict(self._sinks[part.sink].list_cursors(part)), list_rewind_names(part.sink)
+        kept_terms = [term for term in cursors if KEEP_PREFIX + (term or LEGACY_TERM_NAME) in names]
         return cursors | {term: min(cursors[term], self._last_epochs.get(term, 0)) for term in kept_terms}
 
     def _verify_cursors(self, part: OutputPart) -> None:
@@ -595,36 +645,48 @@ class Publisher:
             self._continued_sinks.add(part.sink)
         if ahead := {term: epoch for term, epoch in cursors.items() if epoch > last_epochs.get(term, 0)}:
             self._rewind_sink(part, ahead, last_epochs)
+        handover = self._lineage.sink_handovers.get(part.sink)
+        is_handed_over = handover and part.epoch <= handover.last_epoch and self._parts[0].info in self._inherited_infos
+        if handover and is_handed_over and self._is_new_destination(part.sink, cursors, handover.published_epoch):
+            require_move_consent(part, handover)
         sink.restore_withdrawn_output(part, {term: min(epoch, part.epoch) for term, epoch in last_epochs.items()})
 
+    def _is_new_destination(self, name: str, cursors: Mapping[str, int], published_epoch: int) -> bool:
+        """Return whether it is neither the destination that got published_epoch, nor a copy of that."""
+        sink, stored_epoch = self._sinks[name], max(cursors.values(), default=0)
+        if stored_epoch >= published_epoch:
+            return False
+        if destination_id := sink.get_receipt_destination_id():
+            is_copy = name in self._continued_sinks and not self._departures.get(name)
+            return destination_id != self.receipts.get(name, SinkReceipt()).destination_id and not is_copy
+        # A custom sink need not write every part.
+        return _is_builtin_sink(sink) or (not stored_epoch and type(sink).list_cursors is not Sink.list_cursors)
+
     def _rewind_sink(self, part: OutputPart, ahead: Mapping[str, int], last_epochs: Mapping[str, int]) -> None:
-        given_names = _list_rewind_names(part.sink)
-        names = {term: term or _LEGACY_TERM_NAME for term in ahead}
+        given_names = list_rewind_names(part.sink)
+        names = {term: term or LEGACY_TERM_NAME for term in ahead}
         names |= {term: forced for term, name in names.items() if (forced := WITHDRAW_PREFIX + name) in given_names}
         unforced_terms = [term for term, name in names.items() if not name.startswith(WITHDRAW_PREFIX)]
         reasons = find_unrepeated_terms(unforced_terms, part.sink, self._lineage, self._sources)
 
         def format_command(prefix: str) -> str:
             arguments = [prefix + name if term in reasons else name for term, name in names.items()]
-            arguments += [name for name in given_names if name.startswith(KEEP_PREFIX)]
-            return f"`streamscale repair-sink {part.job_name} {part.sink} --rewind {','.join(sorted(arguments))}`"
+            return format_rewind_command(part.job_name, part.sink, arguments)
 
         description = (
             "is ahead of the checkpoint store, which was probably restored from a backup: it has output up to "
             f"epoch {max(ahead.values())} from commits that the store lacks"
         )
         if reasons:
-            raise _RepairRequiredError(
+            raise RepairRequiredError(
                 f"{description}. The job may not compute all of it again: {min(reasons.values())}. To keep that "
                 f"output, run {format_command(KEEP_PREFIX)}; what the job does compute again is then repeated. To "
                 f"withdraw it and lose the rest, run {format_command(WITHDRAW_PREFIX)}"
             )
         if not set(names.values()).issubset(given_names):
-            raise _RepairRequiredError(
+            raise RepairRequiredError(
                 f"{description}. To publish that input again, run {format_command('')}. "
-                "That withdraws the output of those commits, so copy it first if its input is gone. Output that the "
-                "sink cannot identify is repeated, as in some PostgreSQL tables without upsert_on or a "
-                "streamscale_commit column"
+                "That withdraws the output of those commits, so copy it first if its input is gone"
             )
         rewound_epochs = {term: last_epochs.get(term, 0) for term in ahead}
         _require_synchronous_call(self._sinks[part.sink].rewind_cursors, part, rewound_epochs)
@@ -634,13 +696,13 @@ class Publisher:
         if not _allows_dead_letters(part.sink, part.epoch):
             self.is_rejecting = True
             index, reason = min(reasons.items())
-            raise _RepairRequiredError(
+            raise RepairRequiredError(
                 f"rejects the record with key {part.batch.keys.item(index)!r:.200} in epoch {part.epoch}. Fix the "
                 f"destination, or run {self._format_dead_letter_command(part.sink)}. The cause: {mark_private(reason)}"
             )
         if must_defer:
             self.is_rejecting = True
-            raise _RepairRequiredError(DEFERRAL_REASON)
+            raise RepairRequiredError(DEFERRAL_REASON)
         records, part_name = part.batch.to_records(), format_part_name(part.epoch, part.part_index)
         for index, reason in sorted(reasons.items()):
             self._rejected_indexes.append(offset := int(indexes[index]))
@@ -652,11 +714,15 @@ def _is_builtin_sink(sink: Sink) -> bool:
     return getattr(sink.publish, "__func__", None) is AtomicSink.publish
 
 
+def _get_table_id(sink: Sink) -> str:
+    return sink.get_table_id() if isinstance(sink, PostgresSink) else ""
+
+
 def _convert_reasons(buffer: CallBuffer | None, reasons: Mapping[int, str]) -> Mapping[int, str]:
     try:
         return buffer.convert_reasons(reasons) if buffer else reasons
     except UnidentifiedRecordError as error:
-        raise _RepairRequiredError(
+        raise RepairRequiredError(
             "rejects a record of a batch that it has built, so its index in the part is unknown. Fix the destination, "
             f"or derive the batch from part.batch. The cause: {mark_private(str(error))}"
         ) from None
@@ -671,20 +737,6 @@ def _require_synchronous_call(method: Callable[..., object], *arguments: object)
         raise TypeError(
             f"a method of the sink returned an object of type {type(result).__name__} instead of doing its work. "
             "Define it without async and yield; asyncio.run calls async code"
-        )
-
-
-def _list_rewind_names(sink: str) -> list[str]:
-    return get_context().variables.get(get_rewind_variable(sink), "").split(",")
-
-
-def _require_repetition_consent(part: OutputPart) -> None:
-    if (name := f"lost_{part.epoch}") not in _list_rewind_names(part.sink):
-        raise _RepairRequiredError(
-            "has lost its cursors, but its destination is not empty, so it cannot tell which output is missing. "
-            "Restore streamscale_cursors from the same backup as the table, or empty the table. If the table has none "
-            f"of the sink's output, run `streamscale repair-sink {part.job_name} {part.sink} --rewind {name}` to "
-            "publish all of it again. If it has all of it, submit the sink under a new name"
         )
 
 

@@ -56,10 +56,11 @@ def encode_defaults(state_type: Any) -> str:
                 if member.cls not in indexes:
                     indexes[member.cls] = len(classes)
                     classes.append(fields := {})
-                    config = getattr(getattr(member.cls, "__origin__", member.cls), "__struct_config__", None)
+                    # An earlier version of any Struct may have had omit_defaults.
+                    is_struct = isinstance(member, inspect.StructType)
                     for field in member.fields:
                         digest, expanded_digest = _describe_default(field)
-                        is_omitted = bool(digest and config and config.omit_defaults)
+                        is_omitted = bool(digest) and is_struct
                         fields[field.encode_name] = _Field(
                             digest, is_omitted, add_type(field.type, []), expanded_digest
                         )
@@ -78,10 +79,10 @@ def inherit_omitted_defaults(
     for spec in new.operators:
         before = old.operators_by_name.get(spec.name) if old and spec.name not in dropped_paths else None
         # Without a description of the previous code, its omitted fields are assumed to be those of the new code.
-        if spec.state_defaults and (before is None or before.state_defaults):
+        if spec.state_defaults and (before is None or before.state_defaults or before.keys or not before.is_stateful):
             try:
                 text, paths = _inherit_fields(
-                    before.state_defaults if before else "[{}]", spec.state_defaults, spec.name, dropped_paths
+                    (before and before.state_defaults) or "[{}]", spec.state_defaults, spec.name, dropped_paths
                 )
             except (msgspec.DecodeError, IndexError) as error:
                 raise InvalidInputError(f"state_defaults of operator {spec.name!r} is invalid: {error}") from error
@@ -89,6 +90,12 @@ def inherit_omitted_defaults(
             changed_paths |= paths
         else:
             operators.append(spec)
+            if spec.state_defaults and spec.name not in kept_paths and _has_omitted_fields(spec.state_defaults):
+                raise InvalidInputError(
+                    f"the previous code does not load, so the defaults of the state of {spec.name} cannot be compared, "
+                    "and state that a release before 0.5 wrote with omit_defaults lacks them. If no default of a "
+                    f"Struct has changed, pass --keep-state {shlex.quote(spec.name)}"
+                )
     if refused := sorted(changed_paths.difference(kept_paths)):
         raise InvalidInputError(
             f"the default of {', '.join(refused)} changed, but state that a release before 0.5 wrote with "
@@ -96,6 +103,12 @@ def inherit_omitted_defaults(
             + " ".join(f"--keep-state {shlex.quote(path)}" for path in refused)
         )
     return JobGraph(tuple(operators), new.key_group_count)
+
+
+def _has_omitted_fields(text: str) -> bool:
+    with suppress(msgspec.DecodeError):
+        return any(each.is_omitted for fields in msgspec.json.decode(text, type=_Classes) for each in fields.values())
+    return False
 
 
 def _inherit_fields(
