@@ -1,6 +1,7 @@
 """The etcd client against a real cluster whose members fail."""
 
 import asyncio
+import time
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -8,7 +9,7 @@ import grpc
 import pytest
 from aetcd import rpc
 
-from streamscale.cluster.metadata import etcd_client
+from streamscale.cluster.metadata import etcd, etcd_client
 from streamscale.cluster.metadata.base import ABSENT_REVISION, MetadataUnavailableError
 from streamscale.cluster.metadata.local_etcd import LocalEtcdCluster
 from streamscale.cluster.metadata.mirror import PrefixMirror
@@ -172,3 +173,16 @@ async def test_slow_authentication_is_sent_once_and_an_outage_keeps_the_token(et
         store._client.report_failure = lambda _: None  # each member has a token of its own
         assert await asyncio.gather(*(store._client.call(fail_once) for _ in range(5))) == ["token"] * 5
     assert len(requests) == 1
+
+
+async def test_renewal_that_outlasts_every_attempt_succeeds(etcd_url, monkeypatch):
+    def send_slowly(*arguments):
+        time.sleep(0.3)
+        return send_keepalive(*arguments)
+
+    async with open_store(etcd_url) as store:
+        lease_id, send_keepalive = await store.grant_lease(60), etcd._send_keepalive
+        monkeypatch.setattr(etcd, "_send_keepalive", send_slowly)
+        monkeypatch.setattr(etcd_client, "_FIRST_ATTEMPT_TIMEOUT_S", 0.1)
+        monkeypatch.setattr(etcd_client, "_ATTEMPT_TIMEOUT_GROWTH", 1)
+        assert await store.renew_lease(lease_id)

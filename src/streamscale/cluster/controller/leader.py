@@ -57,6 +57,7 @@ MAX_PERIODIC_WRITES_PER_S = 10
 MAX_SMALL_JOB_WRITES_PER_S = 1  # besides those, for jobs without parallel subtasks, whose state matters least
 PERIODIC_WRITE_INTERVAL_S = 10.0
 STATIC_ESTIMATES_PER_S = 100.0
+SAMPLED_JOBS_PER_S = 4000.0  # for the fleet's timeline
 EXPIRY_INTERVAL_S = 5.0
 MANUAL_RESCALE_TIMEOUT_S = 60.0  # plus three node start-ups
 
@@ -95,9 +96,7 @@ class Leader:
 
     def list_job_statuses(self) -> list[JobStatus]:
         now_s = time.time()
-        statuses = [
-            job.get_cached_status(now_s) or self.driver.build_status(job, now_s) for job in self.table.jobs.values()
-        ]
+        statuses = [self._get_status(job, now_s) for job in self.table.jobs.values()]
         return statuses + [job.get_detail(now_s).status for job in self.external.jobs.values()]
 
     async def run_loops(self) -> None:
@@ -153,9 +152,14 @@ class Leader:
             while (remaining_s := due_s - time.monotonic()) > 0 and not self.driver.has_pending_changes():
                 await asyncio.sleep(min(remaining_s, TICK_INTERVAL_S))
 
+    def _get_status(self, job: TrackedJob, now_s: float) -> JobStatus:
+        return job.get_cached_status(now_s) or self.driver.build_status(job, now_s)
+
     async def _sample_fleet(self) -> None:
         while True:
-            statuses = self.list_job_statuses()
+            jobs = iterate_in_time_slices(list(self.table.jobs.values()), 1 / SAMPLED_JOBS_PER_S)
+            statuses = [self._get_status(job, time.time()) async for job in jobs]
+            statuses += [job.get_detail(time.time()).status for job in self.external.jobs.values()]
             point = TimelinePoint(
                 t_s=time.time(),
                 source_rate=sum(status.source_rate or 0.0 for status in statuses),

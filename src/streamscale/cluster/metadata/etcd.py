@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
 from typing import Any
 
@@ -11,7 +12,14 @@ import grpc
 import structlog
 from aetcd import rpc
 
-from streamscale.cluster.metadata.base import Changes, Entry, LeaseExpiredError, MetadataStore, MetadataUnavailableError
+from streamscale.cluster.metadata.base import (
+    REQUEST_TIMEOUT_S,
+    Changes,
+    Entry,
+    LeaseExpiredError,
+    MetadataStore,
+    MetadataUnavailableError,
+)
 from streamscale.cluster.metadata.etcd_client import Endpoint, EtcdClient
 from streamscale.transport.addresses import format_address, parse_address
 from streamscale.transport.credentials import TlsFiles
@@ -25,6 +33,7 @@ _MAX_WATCH_PROBE_INTERVAL_S = 10.0
 _WATCH_PROBE_TIMEOUT_S = 1.0
 _WATCH_RETRY_DELAY_S = 0.1
 _SNAPSHOT_RETRY_DELAY_S = 1.0
+_KEEPALIVE_THREAD_COUNT = 16  # A request to a paused member holds one for REQUEST_TIMEOUT_S.
 
 logger = structlog.get_logger()
 
@@ -36,6 +45,7 @@ class EtcdStore(MetadataStore):
         addresses = [format_address(*parse_address(address.strip())) for address in authority.split(",")]
         self._namespace = f"/{namespace.strip('/') or _DEFAULT_NAMESPACE}/".encode()
         self._client = EtcdClient(addresses, scheme == "etcds", tls)
+        self._keepalives = ThreadPoolExecutor(_KEEPALIVE_THREAD_COUNT, "etcd-keepalive")
 
     async def get(self, key: str) -> Entry | None:
         response = await self._read_range(rpc.RangeRequest(key=self._encode_key(key)))
@@ -63,18 +73,18 @@ class EtcdStore(MetadataStore):
         return int(response.ID)
 
     async def renew_lease(self, lease_id: int) -> bool:
-        async def send_keepalive(member: Endpoint) -> bool:
-            requests = [rpc.LeaseKeepAliveRequest(ID=lease_id)]
-            call = member.leases.LeaseKeepAlive(iter(requests), metadata=member.metadata)
-            try:
-                response = await call.read()
-            finally:
-                call.cancel()
-            if response is grpc.aio.EOF:
-                raise MetadataUnavailableError(f"etcd at {member.address} ended the keepalive stream")
-            return bool(response.TTL > 0)
+        """A busy event loop must not cost the lease. So a thread sends each request, and a late reply still counts."""
+        requests: set[asyncio.Future[bool]] = set()
 
-        return await self._client.call(send_keepalive)
+        async def add_request(member: Endpoint) -> bool:
+            request = asyncio.get_running_loop().run_in_executor(self._keepalives, _send_keepalive, member, lease_id)
+            requests.add(request)
+            request.add_done_callback(lambda _: request.cancelled() or request.exception())
+            done, _ = await asyncio.wait(requests, return_when=asyncio.FIRST_COMPLETED)
+            requests.difference_update(done)
+            return min(done, key=lambda each: each.exception() is not None).result()
+
+        return await self._client.call(add_request)
 
     async def revoke_lease(self, lease_id: int) -> None:
         request = rpc.LeaseRevokeRequest(ID=lease_id)
@@ -82,6 +92,7 @@ class EtcdStore(MetadataStore):
             await self._client.call(lambda member: member.leases.LeaseRevoke(request, metadata=member.metadata))
 
     async def close(self) -> None:
+        self._keepalives.shutdown(wait=False, cancel_futures=True)
         await self._client.close()
 
     async def _write(self, key: str, value: bytes | None, lease_id: int, conditions: dict[str, int]) -> int | None:
@@ -201,6 +212,19 @@ class EtcdStore(MetadataStore):
             entry = self._decode_entry(event.kv)
             entries[entry.key] = None if event.type == rpc.Event.DELETE else entry
         return Changes(entries)
+
+
+def _send_keepalive(member: Endpoint, lease_id: int) -> bool:
+    """It blocks. The asynchronous stub needs a dozen iterations of the event loop for one request."""
+    requests = iter([rpc.LeaseKeepAliveRequest(ID=lease_id)])
+    try:
+        call = member.blocking_leases.LeaseKeepAlive(requests, metadata=member.metadata, timeout=REQUEST_TIMEOUT_S)
+        responses = list(call)
+    except grpc.RpcError as error:
+        raise grpc.aio.AioRpcError(error.code(), grpc.aio.Metadata(), grpc.aio.Metadata(), error.details()) from error
+    if not responses:
+        raise MetadataUnavailableError(f"etcd at {member.address} ended the keepalive stream")
+    return bool(responses[0].TTL > 0)
 
 
 async def _wait_until_probe_is_due(pending_read: asyncio.Future[Any], member: Endpoint) -> None:

@@ -56,6 +56,12 @@ class Endpoint:
             if channel_credentials
             else grpc.aio.insecure_channel(address, _CHANNEL_OPTIONS)
         )
+        self.blocking_channel = (
+            grpc.secure_channel(address, channel_credentials, _CHANNEL_OPTIONS)
+            if channel_credentials
+            else grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        )
+        self.blocking_leases = rpc.LeaseStub(self.blocking_channel)
         self.keys = rpc.KVStub(self.channel)
         self.leases = rpc.LeaseStub(self.channel)
         self.watches = rpc.WatchStub(self.channel)
@@ -120,6 +126,7 @@ class EtcdClient:
         for endpoint in self._endpoints:
             if endpoint.authentication:
                 endpoint.authentication.cancel()
+            endpoint.blocking_channel.close()
             await endpoint.channel.close()
 
     async def _send_with_token(
