@@ -26,6 +26,7 @@ COMMAND_MODULES = (
     "history",
     "logs",
     "state",
+    "profile",
     "nodes",
     "teams",
     "token",

@@ -5,6 +5,7 @@ from contextlib import closing
 
 import msgspec
 
+from streamscale.protocol.profiles import Profile, ProfileRequest
 from streamscale.transport.credentials import Credentials
 from streamscale.transport.endpoints import connect
 
@@ -28,13 +29,19 @@ class CheckPackages(msgspec.Struct, tag=True):
     modules: list[str]
 
 
+class ProfileWorkers(msgspec.Struct, tag=True):
+    job: str
+    request: ProfileRequest
+
+
 class Reply(msgspec.Struct, omit_defaults=True):
     error: str = ""
     is_installing: bool = False
     missing_modules: list[str] = []
+    profile: Profile | None = None
 
 
-Call = SetPackages | CheckPackages
+Call = SetPackages | CheckPackages | ProfileWorkers
 
 
 async def call_agent(address: str, credentials: Credentials, call: Call) -> Reply:

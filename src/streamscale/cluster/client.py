@@ -17,6 +17,7 @@ from streamscale.cluster import api, store_reads, team_api
 from streamscale.cluster.connection_pool import ConnectionPool
 from streamscale.errors import ClusterUnavailableError, InvalidInputError, NotFoundError
 from streamscale.graph.spec import validate_name
+from streamscale.protocol.profiles import Profile, ProfileRequest
 from streamscale.team_names import validate_team_name
 from streamscale.transport.addresses import format_address
 from streamscale.transport.credentials import Credentials
@@ -120,6 +121,9 @@ class ClusterClient:
 
     def revoke_token(self, team: str, token_id: str) -> team_api.TokenInfo:
         return self._send_request("DELETE", _get_token_path(team, token_id), team_api.TokenInfo)
+
+    def profile_job(self, name: str, request: ProfileRequest) -> Profile:
+        return self._send_request("POST", f"{_get_job_path(name)}/profile", Profile, request)
 
     def stream_frames(self, name: str, request: store_reads.ReadRequest) -> Iterator[store_reads.DataFrame]:
         """Have the controller that answered last read the store. Raise ReadInterruptedError if it stops early."""

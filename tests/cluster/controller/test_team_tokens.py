@@ -36,6 +36,7 @@ ALLOWED_CREDENTIALS = {
     "POST /jobs/{name}/output": OWNERS,
     "GET /jobs/{name}/layout": OWN_VIEWERS,
     "POST /jobs/{name}/state": OWNERS,
+    "POST /jobs/{name}/profile": OWNERS,
     "POST /jobs/{name}/change-token": OWNERS,
     "PUT /jobs/{name}": OWNERS,
     "POST /jobs/{name}/preview": OWNERS,

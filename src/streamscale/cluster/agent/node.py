@@ -110,6 +110,10 @@ class Node:
     def list_workers(self) -> list[Worker]:
         return [worker for job in self._jobs.values() for worker in job.workers.values()]
 
+    def list_worker_addresses(self, job_name: str) -> list[str]:
+        workers = self._jobs[job_name].workers.values() if job_name in self._jobs else ()
+        return [worker.process.address for worker in workers if worker.process.address]
+
     def get_status(self) -> NodeStatus:
         if time.monotonic() >= self._hosted_jobs_due_s:
             self._hosted_jobs_due_s = math.inf

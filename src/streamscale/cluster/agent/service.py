@@ -70,7 +70,7 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
             config.node_id,
             node.set_released,
             config.port,
-            CallServer(packages).handle_frame,
+            CallServer(packages, node, credentials).handle_frame,
         )
         stack.callback(listener.close)
         address = format_address(access.advertise_host, listener.port)

@@ -26,10 +26,12 @@ from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.graph_alignment import align_job
 from streamscale.engine.worker.memory import MemoryBudget
 from streamscale.engine.worker.output_capture import capture_output
+from streamscale.engine.worker.profiler import Profiler
 from streamscale.engine.worker.runtime import Incoming, WorkerRuntime
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.error_messages import get_error_message
 from streamscale.errors import InvalidInputError
+from streamscale.protocol.profiles import PROFILE_PREFIX
 from streamscale.protocol.worker import Deploy, Failed, PeerUnreachable, WorkerCommand, WorkerEvent
 from streamscale.storage.factory import open_store
 from streamscale.submission.program import load_job
@@ -111,8 +113,14 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
     )
     segment_server, value_server = SegmentServer(object_store), ValueServer(environment.read_lent_values)
 
+    job_paths = config.program.file_name, str(state_directory.parent / "program")
+    profiler = Profiler(lambda: environment.marker.operator, _serve_messages.__code__, job_paths)
+
     def handle_request(connection: Connection, frame: bytearray) -> None:
-        (value_server if frame.startswith(REQUEST_PREFIX) else segment_server).handle_request(connection, frame)
+        if frame.startswith(PROFILE_PREFIX):
+            profiler.handle_request(connection, frame)
+        else:
+            (value_server if frame.startswith(REQUEST_PREFIX) else segment_server).handle_request(connection, frame)
 
     peers.on_request = handle_request
     emit(WorkerHello(peers.address))
