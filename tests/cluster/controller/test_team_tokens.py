@@ -8,6 +8,7 @@ from http.cookiejar import CookieJar
 import pytest
 
 from streamscale.cluster.api import API_PREFIX
+from streamscale.cluster.client import ClusterClient
 from streamscale.cluster.controller.http_server import ENDPOINTS
 from streamscale.cluster.team_api import TeamSettings
 from streamscale.redaction import mark_private
@@ -15,7 +16,6 @@ from streamscale.transport.tokens import derive_peer_token, derive_viewer_token,
 from tests.support.cluster import CountingJob, start_cluster
 from tests.support.fleets import create_team_client
 from tests.support.reported_jobs import build_report, send_request
-from tests.support.waiting import wait_until
 
 # The credentials that each path accepts. The paths name team `ads`, and one of its jobs.
 CLUSTER, OWNERS = {"cluster"}, {"cluster", "ads"}
@@ -72,7 +72,7 @@ def cluster(tmp_path_factory):
             CountingJob(cluster, f"{team}.counter").submit()
             client.report_external_job(build_report(f"{team}.flink", mark_private(f"password of {team}")))
         [standby_url] = set(cluster.controller_urls) - {client.leader_url}
-        wait_until(lambda: send_request(f"{standby_url}{API_PREFIX}/jobs", client.credentials.token)[0] == 200)
+        ClusterClient(lambda: [standby_url], cluster.credentials, timeout_s=60).list_jobs()
         yield cluster
 
 
