@@ -19,6 +19,7 @@ from streamscale.autoscaler.shortfall import FetchWait, Shortfall
 from streamscale.autoscaler.sources import SourceEstimate
 from streamscale.autoscaler.state_growth import StateGrowth
 from streamscale.autoscaler.timing import MIN_MEASURED_S
+from streamscale.autoscaler.variation import compute_usable_fraction
 from streamscale.autoscaler.warm_up import WarmUp
 from streamscale.graph.transfer import estimate_transfer_s
 
@@ -210,7 +211,12 @@ def _find_limits(config: JobConfig, estimate: Estimate, observation: Observation
         for name, shortfall in estimate.shortfalls.items()
         if shortfall.is_confirmed and (shortfall.is_backpressured or estimate.sources[name].lag_s > config.slack_s)
     ]
-    if not lagging_sources or any(max(each) >= SATURATED_BUSY_FRACTION for each in gauges.values()):
+    # The gauges are those of normal speed, so a deep slow period of its nodes saturates a group at lower ones.
+    if not lagging_sources or any(
+        max(each) / compute_usable_fraction(2 * observation.speed_variation, observation.parallelism[name])
+        >= SATURATED_BUSY_FRACTION
+        for name, each in gauges.items()
+    ):
         return _Limits(bottleneck)
     waiting_sources = tuple(name for name in lagging_sources if not estimate.shortfalls[name].is_backpressured)
     return _Limits(bottleneck, not waiting_sources, waiting_sources)

@@ -66,6 +66,7 @@ class JobMetrics(msgspec.Struct):
     freshness_s: float = 0.0  # the highest since the previous sample; 0 if only the backlogs are known
     # By forward group: converts its busy time since the previous sample to its load on nodes of normal speed.
     load_factors: dict[str, float] = {}
+    speed_variation: float = 0.0  # the root mean square by which the nodes fall short of their lasting speeds
 
 
 def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_age_s: float = 0.0) -> None:

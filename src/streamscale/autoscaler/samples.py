@@ -39,6 +39,7 @@ class Observation(msgspec.Struct, frozen=True):
     baselines: dict[str, OperatorMetrics] = {}  # the counters at the start of each operator's next interval
     deferral: Deferral | None = ("incomplete_metrics", "no subtask has reported")
     freshness_s: float = 0.0
+    speed_variation: float = 0.0
 
     def find_deferral(self, now_s: float, max_age_s: float) -> Deferral | None:
         if self.execution and now_s - self.time_s > max_age_s:
@@ -81,9 +82,8 @@ def observe_sample(
             elif interval.duration_s >= (MIN_MEASURED_S if awaits_arrivals else MIN_INTERVAL_S):
                 baselines[name], intervals[name] = sample, interval
     is_new = execution != previous.execution
-    return Observation(
-        latest, metrics.time_s, execution, is_new, parallelism, intervals, baselines, deferral, metrics.freshness_s
-    )
+    gauges = metrics.freshness_s, metrics.speed_variation
+    return Observation(latest, metrics.time_s, execution, is_new, parallelism, intervals, baselines, deferral, *gauges)
 
 
 def subtract_counters(sample: OperatorMetrics, baseline: OperatorMetrics, load_factor: float = 1.0) -> Interval:

@@ -9,7 +9,11 @@ import msgspec
 from streamscale.autoscaler.samples import MIN_INTERVAL_S
 from streamscale.control.speed_estimate import MEMORY_S, SpeedEstimate
 from streamscale.control.work_comparison import NodeObservation
-from streamscale.scheduler.ledger import SLOW_NODE_SPEED
+from streamscale.scheduler.ledger import MIN_USABLE_SPEED, SLOW_NODE_SPEED
+
+# The deepest common slow periods are this many times the variation: they are rare, and it is a root mean square.
+_SLOW_PERIOD_DEPTH = 6.0
+_MIN_COMMON_RATIO = 0.45  # shifts and headroom cannot bridge a deeper one
 
 
 class SavedSpeeds(msgspec.Struct, frozen=True):
@@ -24,11 +28,18 @@ class NodeSpeeds:
 
     def __init__(self) -> None:
         self.speeds: dict[str, float] = {}  # the lasting ones, unless 1
+        # The root mean square by which nodes fall short of their lasting speeds. It is 0 on steady machines.
+        self.variation = 0.0
         self._estimates: dict[str, SpeedEstimate] = {}
         self._observations: dict[str, dict[str, tuple[float, NodeObservation]]] = {}  # then by job, with the time
         self._lowest_speeds: dict[str, tuple[float, float]] = {}  # (speed, when it was last slow)
         self._core_shares: dict[str, float] = {}  # see NodeObservation
         self._median_core_share = 1.0
+
+    @property
+    def common_ratio(self) -> float:
+        """The fraction of their lasting speeds to which nodes commonly fall for a while."""
+        return max(_MIN_COMMON_RATIO, 1 - _SLOW_PERIOD_DEPTH * self.variation)
 
     def export_speeds(self) -> SavedSpeeds:
         return SavedSpeeds(dict(self.speeds), dict(self._lowest_speeds))
@@ -55,6 +66,15 @@ class NodeSpeeds:
         """A slow node often seems normal once it has shed its load, so it keeps its lowest speed for MEMORY_S."""
         return self.speeds | {node_id: speed for node_id, (speed, _) in self._lowest_speeds.items()}
 
+    def list_fluctuating_nodes(self) -> set[str]:
+        """Return the nodes whose planning speed will probably change before a move for it has paid.
+
+        On steady machines there is none. Nor is it one that is unusable, or has held a job back despite its shifts.
+        """
+        speeds = self.get_planning_speeds() if self.variation else {}
+        step_ids = {key for key in self.speeds if self._estimates[key].has_step}
+        return {key for key, speed in speeds.items() if speed >= MIN_USABLE_SPEED} - step_ids
+
     def get_current_speeds(self, node_ids: Iterable[str]) -> dict[str, float]:
         """Return the speeds other than 1, with their fluctuations: those must not be learned as costs."""
         estimates = ((key, self._estimates.get(key)) for key in node_ids)
@@ -69,6 +89,7 @@ class NodeSpeeds:
         self._median_core_share = statistics.median_high(
             [self._core_shares.get(key, 1.0) for key in used_node_ids] or [1]
         )
+        self._update_variation()
         for node_id, speed in self.speeds.items():
             if speed < SLOW_NODE_SPEED:
                 self._lowest_speeds[node_id] = min(speed, self._lowest_speeds.get(node_id, (1.0, 0.0))[0]), now_s
@@ -78,11 +99,18 @@ class NodeSpeeds:
             if node_id in node_ids and now_s - time_s < MEMORY_S
         }
 
+    def _update_variation(self) -> None:
+        """The worst node is left out: one that fails says nothing about the others."""
+        estimates = self._estimates.values()
+        sums = sorted([(each.variance * each.sample_count, each.sample_count) for each in estimates])[:-1]
+        sample_count = sum([count for _, count in sums])
+        self.variation = round(math.sqrt(sum([total for total, _ in sums]) / max(sample_count, 1)), 2)
+
     def _add_sample(self, node_id: str, observations: list[NodeObservation], now_s: float) -> None:
         core_share = self._core_shares[node_id] = min([each.core_share for each in observations])
         sample = min(_pool_observations(observations, core_share / self._median_core_share), 1 / SLOW_NODE_SPEED)
         estimate = self._estimates[node_id]
-        estimate.add_sample(sample, any(each.holds_job_back for each in observations), now_s)
+        estimate.add_sample(sample, any(each.holds_job_back for each in observations), now_s, self.common_ratio)
         if estimate.speed != 1:
             self.speeds[node_id] = estimate.speed
         else:

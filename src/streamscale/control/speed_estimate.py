@@ -13,12 +13,14 @@ _FLUCTUATION = 0.2  # a sample that differs from the speed by more is no measure
 # A step is confirmed once its deviations beyond _RESOLUTION have this sum, which half speed reaches in three samples.
 _STEP_THRESHOLD = 1.5
 _MIN_STEP_SAMPLE_COUNT = 3  # a single stall can span two samples
+_VARIATION_SAMPLE_COUNT = 600
 
 
 class SpeedEstimate:
     """The speed is the median of MEMORY_S, since shifts bridge shorter slow periods.
 
-    A slowdown for which the node holds a job back is a step. That is followed within seconds, and so is its end.
+    A slowdown for which the node holds a job back is a step, unless other nodes commonly have such slow periods.
+    A step is followed within seconds, and so is its end.
     """
 
     def __init__(self, speed: float = 1.0, sampled_at_s: float = -math.inf) -> None:
@@ -26,16 +28,24 @@ class SpeedEstimate:
         self._samples = deque([speed] * _WINDOW_COUNT, _WINDOW_COUNT)  # newest first
         self._step_sum, self._step_sample_count = 0.0, 0
         self._speed_before_step = 0.0  # 0 unless the speed is that of a step
+        self.variance, self.sample_count = 0.0, 0  # the mean squared fraction by which current_speed is below speed
 
     @property
     def current_speed(self) -> float:
         """speed, or the last sample during a fluctuation."""
         return self._samples[0] if abs(math.log(self._samples[0] / self.speed)) > _FLUCTUATION else self.speed
 
-    def add_sample(self, sample: float, holds_job_back: bool, now_s: float) -> None:
+    @property
+    def has_step(self) -> bool:
+        return self._speed_before_step > 0
+
+    def add_sample(self, sample: float, holds_job_back: bool, now_s: float, common_ratio: float = 1.0) -> None:
+        """common_ratio is the fraction of their speeds to which nodes commonly fall."""
         self.sampled_at_s = now_s
         self._samples.appendleft(sample)
-        if holds_job_back and (excess := math.log(self.speed / sample) - _RESOLUTION) > 0:
+        self.sample_count = min(self.sample_count + 1, _VARIATION_SAMPLE_COUNT)
+        self.variance += (max(0.0, 1 - self.current_speed / self.speed) ** 2 - self.variance) / self.sample_count
+        if holds_job_back and (excess := math.log(common_ratio * self.speed / sample) - _RESOLUTION) > 0:
             self._step_sum += min(excess, _STEP_THRESHOLD / _MIN_STEP_SAMPLE_COUNT)
             self._step_sample_count += 1
         else:

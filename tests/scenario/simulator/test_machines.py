@@ -19,13 +19,20 @@ def test_node_speeds_have_the_stated_spread_and_change_gradually(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("machines", "is_late"), [({}, False), ({"core_wait_fraction": 0.2}, True), ({"speed_spread": 0.3}, True)]
+    ("machines", "key_group_count", "is_late"),
+    [
+        ({}, 16, False),
+        ({"core_wait_fraction": 0.2}, 64, True),
+        ({"speed_spread": 0.3}, 16, True),  # no subtask has a second key group that it could lend
+        ({"speed_spread": 0.3}, 1024, False),
+    ],
 )
-def test_job_without_spare_capacity_is_late_on_shared_hosts(tmp_path, machines, is_late):
+def test_job_without_spare_capacity_is_late_on_shared_hosts(tmp_path, machines, key_group_count, is_late):
     bounds = {"min_parallelism": 16, "max_parallelism": 16, "initial_parallelism": 16}
     scenario = create_scenario(
         tmp_path,
         duration_s=120,
+        job={"key_groups": key_group_count},
         cluster={"max_nodes": 16, "slots_per_node": 1, **machines},
         source={"peak_rate": 10_000, "key_count": 100_000, "zipf_exponent": 0},
         counter={"cost_us": 1400, **bounds},

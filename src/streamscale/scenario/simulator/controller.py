@@ -43,9 +43,7 @@ class Controller:
         self._work_counters = {view.name: WorkCounters(dataflow) for view in views}
         # Counters by worker cost time, and show nothing on equal nodes whose workers have their cores,
         # unless a key group is large.
-        cluster, has_slow_node = dataflow.table.cluster, any(each.action == "slow" for each in dataflow.table.events)
-        has_shared_hosts = bool(cluster.node_speeds or cluster.speed_spread or cluster.core_wait_fraction)
-        self._measures_work = has_slow_node or has_shared_hosts
+        self._measures_work = dataflow.has_uneven_nodes or bool(dataflow.table.cluster.core_wait_fraction)
         self.deferred: Counter[str] = Counter()
         self.refused: Counter[str] = Counter()
         self.suspended_until_s = -math.inf

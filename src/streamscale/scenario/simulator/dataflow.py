@@ -15,6 +15,8 @@ from streamscale.scenario.simulator import constants
 from streamscale.scenario.simulator.latency import LatencyModel
 from streamscale.scenario.simulator.layout import Layout
 from streamscale.scenario.simulator.processors import draw_slowdowns
+from streamscale.scenario.simulator.shifts import ShiftModel
+from streamscale.scenario.simulator.skew import get_key_group_weights
 from streamscale.scenario.simulator.topology import Topology, sum_by_index
 from streamscale.scenario.simulator.transfers import TransferCost
 from streamscale.scenario.simulator.workload import Workload
@@ -49,6 +51,13 @@ class Dataflow:
         self.table, self.topology, self.step_s = table, topology, step_s
         self.workload = Workload(topology, step_s)
         self.layout = Layout(topology)
+        cluster, has_slow_node = table.cluster, any(each.action == "slow" for each in table.events)
+        self.has_uneven_nodes = bool(node_speeds or cluster.speed_spread or has_slow_node)
+        self._shifts = ShiftModel(self.layout, step_s) if self.has_uneven_nodes else None
+        weights = [each for job in topology.jobs for each in get_key_group_weights(job.table).values()]
+        # By forward group: the mean share of a key group, of which a lender keeps at least one.
+        self._key_group_shares = np.array([1 / np.count_nonzero(each.shares) for each in weights])
+        self._normal_loads = np.zeros(len(weights))  # by forward group: smoothed, at normal speed
         operator_count, job_count = len(topology.operators), len(topology.jobs)
         self.queued = np.zeros(operator_count)  # a source's backlog, or a window's unprocessed results
         self.state_bytes = self.workload.get_state_bytes(self.queued)
@@ -112,6 +121,10 @@ class Dataflow:
 
     def get_record_shares(self) -> Floats:
         """Return each subtask's share of its forward group's records."""
+        shares = self._get_owned_shares()
+        return np.maximum(shares + self.layout.borrowed_shares, 0.0) if self._shifts else shares
+
+    def _get_owned_shares(self) -> Floats:
         layout = self.layout
         layout.refresh_arrays()
         shares: Floats = layout.record_shares
@@ -123,13 +136,17 @@ class Dataflow:
     def advance_step(self, step: int) -> tuple[Floats, float, float]:
         """Return each job's largest freshness in step, the events that arrived, and the busy slot time."""
         topology, layout, workload, step_s = self.topology, self.layout, self.workload, self.step_s
-        shares = self.get_record_shares()
+        shares = self._get_owned_shares()
         if self.table.cluster.speed_spread or self._node_speeds:
-            slowdowns = draw_slowdowns(self.table, layout.node_count, step * step_s)
+            slowdowns = np.ones(layout.node_count)
+            if self.table.cluster.speed_spread:
+                slowdowns = draw_slowdowns(self.table, layout.node_count, step * step_s)
             if self._node_speeds:
                 speeds = self._node_speeds.compute_mean_speeds(step * step_s, (step + 1) * step_s)
                 slowdowns /= np.resize(speeds, layout.node_count)
             layout.update_slowdowns(slowdowns)
+        if self._shifts:
+            shares = self._shift_shares(self._shifts, shares)
         shares = shares * layout.subtask_slowdowns
         slowdowns = sum_by_index(layout.subtask_groups, shares, 0)[topology.operator_groups]
         arrivals = workload.arrivals.get_values(step)
@@ -172,11 +189,30 @@ class Dataflow:
         ages_s = np.maximum(self.ages_s, ages_after_pause_s * (paused_s > 0))
         worker_busy_s = worker_work_s * fractions[layout.worker_jobs] + overhead_s
         self.latency.update_latencies(worker_busy_s / step_s, self.input_rates)
+        if self._shifts:
+            ages_s = ages_s + self._advance_queues(worker_busy_s, running_s)
+            normal_loads = topology.sum_by_group(inputs * costs_s) / step_s
+            self._normal_loads += (normal_loads - self._normal_loads) * min(1.0, step_s / constants.GAUGE_WINDOW_S)
         freshness_s = self.latency.get_freshness_s(ages_s) * (layout.get_job_maximums(worker_work_s) > 0)
         if len(topology.windows):
             freshness_s += self._close_windows(step, costs_s, shares)
         self.freshness_s = freshness_s
         return freshness_s, float(arrivals.sum()), float(busy_s.sum())
+
+    def _shift_shares(self, shifts: ShiftModel, shares: Floats) -> Floats:
+        """Return each subtask's share of its group's work at normal speed, with the step's loans and their cost."""
+        layout, topology = self.layout, self.topology
+        hot_shares = layout.hot_key_shares * self.hot_key_shares[topology.group_jobs[layout.subtask_groups]]
+        min_shares = np.maximum(hot_shares, self._key_group_shares[layout.subtask_groups])
+        loans = shifts.advance_loans(shares, min_shares, self._normal_loads, self.ages_s[topology.group_jobs])
+        return np.maximum(shares + loans + (constants.BORROWED_COST_RATIO - 1) * np.maximum(loans, 0.0), 0.0)
+
+    def _advance_queues(self, worker_busy_s: Floats, running_s: Floats) -> Floats:
+        """Return, by job, the time that an epoch spends in the queues of slow workers."""
+        layout = self.layout
+        layout.queues_s += worker_busy_s - running_s[layout.worker_jobs] * self._max_busy_fraction
+        np.clip(layout.queues_s, 0.0, constants.MAX_QUEUE_S, out=layout.queues_s)
+        return self.latency.sum_over_stages(layout.get_group_maximums(layout.queues_s[layout.subtask_workers]))
 
     def _add_transfer_times(self, worker_times_s: Floats, now_s: float) -> None:
         for job_index, (start_s, end_s, busy_fractions) in list(self._transfers.items()):
@@ -188,7 +224,10 @@ class Dataflow:
     def _admit_input(self, work_s: Floats, overhead_s: Floats, running_s: Floats) -> Floats:
         """Return the fraction of its queued records that each job can process. work_s and overhead_s are by worker."""
         layout = self.layout
-        available_s = np.maximum(running_s[layout.worker_jobs] * self._max_busy_fraction - overhead_s, _TINY)
+        available_s = running_s[layout.worker_jobs] * self._max_busy_fraction - overhead_s
+        if self._shifts:
+            available_s += (constants.MAX_QUEUE_S - layout.queues_s) * (running_s[layout.worker_jobs] > 0)
+        available_s = np.maximum(available_s, _TINY)
         fractions = 1 / np.maximum(1, layout.get_job_maximums(work_s / available_s))
         node_work_s = sum_by_index(layout.worker_nodes, work_s * fractions[layout.worker_jobs], 0)
         node_capacity_s = self.table.cluster.slots_per_node * self.step_s

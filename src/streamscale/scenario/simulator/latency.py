@@ -64,8 +64,8 @@ class LatencyModel:
         # The expected maximum of a Poisson record count over the subtasks, relative to its mean.
         skews = 1 + np.sqrt(2 * np.log(layout.parallelism) / np.maximum(record_counts, 1))
         group_loads = layout.get_group_maximums(worker_loads[layout.subtask_workers]) * skews / MAX_BUSY_FRACTION
-        pipeline_loads = self._sum_over_stages(group_loads)
-        self._exchange_s = self._sum_over_stages(layout.parallelism * constants.EXCHANGE_S_PER_SUBTASK)
+        pipeline_loads = self.sum_over_stages(group_loads)
+        self._exchange_s = self.sum_over_stages(layout.parallelism * constants.EXCHANGE_S_PER_SUBTASK)
         node_counts = layout.worker_counts / self._slots_per_node
         min_lengths_s = np.maximum(node_counts * constants.EPOCH_S_PER_NODE, constants.MIN_EPOCH_S)
         rates = np.ceil(pipeline_loads * interval_s / constants.PIPELINE_LATENCY_S) / interval_s
@@ -73,7 +73,7 @@ class LatencyModel:
         self.pipeline_s = pipeline_loads / self.epoch_rates + self._exchange_s
         self.max_latencies_s = interval_s + self.pipeline_s + self._commit_s
 
-    def _sum_over_stages(self, group_values: Floats) -> Floats:
+    def sum_over_stages(self, group_values: Floats) -> Floats:
         """Parallel branches overlap, so a stage takes as long as its slowest forward group."""
         stage_values = np.maximum.reduceat(group_values[self._stage_order], self._stage_starts)
         return sum_by_index(self._stage_jobs, stage_values, len(self._topology.jobs))

@@ -1,5 +1,6 @@
 """The running assignments of all jobs, as arrays over all subtasks and all workers."""
 
+import itertools
 from collections.abc import Mapping
 
 import numpy as np
@@ -16,7 +17,8 @@ class Layout:
 
     def __init__(self, topology: Topology) -> None:
         self._topology = topology
-        self._job_subtasks: list[Floats] = [np.zeros((5, 0))] * len(topology.jobs)
+        self._job_subtasks: list[Floats] = [np.zeros((6, 0))] * len(topology.jobs)
+        self._job_queues_s: list[Floats] = [np.zeros(0)] * len(topology.jobs)
         self._job_worker_nodes: list[Integers] = [np.zeros(0, np.int64)] * len(topology.jobs)
         self.job_slots: list[list[Slot]] = [[]] * len(topology.jobs)  # in the order of each job's workers
         self._node_speeds: dict[int, float] = {}  # by node index; the default is 1
@@ -46,8 +48,10 @@ class Layout:
                 record_shares = sum_by_index(owners, weights.get_shares(0.0), len(slots))
                 hot_key_shares = sum_by_index(owners, weights.get_shares(1.0), len(slots))
             state_shares = np.bincount(owners, minlength=len(slots)) / len(owners)
-            blocks.append(np.array([group_indexes, worker_indexes, record_shares, hot_key_shares, state_shares]))
+            shares = [record_shares, hot_key_shares, state_shares, np.zeros(len(slots))]
+            blocks.append(np.array([group_indexes, worker_indexes, *shares]))
         self._job_subtasks[job_index] = np.concatenate(blocks, axis=1)
+        self._job_queues_s[job_index] = np.zeros(len(workers))
         self.job_slots[job_index] = list(workers)
         self._job_worker_nodes[job_index] = build_index_array(node_indexes[slot.node_id] for slot in workers)
         self._is_stale = True
@@ -56,9 +60,12 @@ class Layout:
         if not self._is_stale:
             return
         self._is_stale = False
-        groups, workers, self.record_shares, self.hot_key_shares, self.state_shares = np.concatenate(
-            self._job_subtasks, axis=1
-        )
+        table = np.concatenate(self._job_subtasks, axis=1)
+        groups, workers, self.record_shares, self.hot_key_shares, self.state_shares, self.borrowed_shares = table
+        self.queues_s: Floats = np.concatenate(self._job_queues_s)  # by worker: admitted work that it has not done
+        # borrowed_shares and queues_s change in place, and these views keep them through another job's assignment.
+        self._job_subtasks = _split_like(table, self._job_subtasks)
+        self._job_queues_s = _split_like(self.queues_s, self._job_queues_s)
         self.subtask_groups: Integers = groups.astype(np.int64)
         self.parallelism: Floats = np.bincount(self.subtask_groups).astype(np.float64)  # by forward group
         self._group_starts = np.searchsorted(self.subtask_groups, np.arange(len(self.parallelism)))
@@ -84,3 +91,13 @@ class Layout:
 
     def get_job_maximums(self, worker_values: Floats) -> Floats:
         return np.maximum.reduceat(worker_values, self._job_starts)
+
+    def spread_job_maximums(self, group_values: Floats) -> Floats:
+        """Return, by forward group, the highest value among its job's groups."""
+        jobs = self._topology.group_jobs
+        return np.maximum.reduceat(group_values, np.searchsorted(jobs, np.arange(len(self.job_slots))))[jobs]
+
+
+def _split_like(joined: Floats, parts: list[Floats]) -> list[Floats]:
+    ends = itertools.accumulate([part.shape[-1] for part in parts], initial=0)
+    return [joined[..., start:end] for start, end in itertools.pairwise(ends)]

@@ -21,6 +21,7 @@ from streamscale.scenario.simulator.topology import Topology
 from streamscale.scenario.sizing import get_node_capacity, size_for_start
 
 STEP_LENGTHS_S = (0.25, 0.5, 1.0, 2.0, 5.0, 10.0)
+MAX_TRACE_STEP_S = 1.0  # with node_speeds; a longer step would average the slow periods out
 PREFERRED_STEP_COUNT = 30_000
 MAX_STEP_COUNT = 500_000
 # Bounds time and memory: the run keeps a few values for each job and step.
@@ -30,9 +31,10 @@ PREFERRED_CYCLE_COUNT = 6_000
 CYCLE_INTERVAL_RANGE_S = (1.0, 10.0)
 
 
-def choose_step_s(duration_s: float, operator_count: int) -> float:
+def choose_step_s(duration_s: float, operator_count: int, max_step_s: float = STEP_LENGTHS_S[-1]) -> float:
+    """max_step_s is exceeded only if the run would have too many steps."""
     required_s = duration_s / min(MAX_STEP_COUNT, MAX_OPERATOR_STEP_COUNT / operator_count)
-    preferred_s = min(duration_s / PREFERRED_STEP_COUNT, STEP_LENGTHS_S[-1])
+    preferred_s = min(duration_s / PREFERRED_STEP_COUNT, max_step_s)
     return next((step_s for step_s in STEP_LENGTHS_S if step_s >= max(required_s, preferred_s)), math.ceil(required_s))
 
 
@@ -51,7 +53,8 @@ class Simulation:
         self._policy, self._rescale_mode = policy, rescale_mode or DEFAULT_RESCALE_MODE
         self._capacity = get_node_capacity(scenario)
         topology = Topology(scenario.jobs)
-        self.step_s = choose_step_s(table.duration_s, len(topology.operators))
+        max_step_s = MAX_TRACE_STEP_S if scenario.node_speeds else STEP_LENGTHS_S[-1]
+        self.step_s = choose_step_s(table.duration_s, len(topology.operators), max_step_s)
         self.step_count = math.ceil(table.duration_s / self.step_s)
         cycle_interval_s = float(np.clip(table.duration_s / PREFERRED_CYCLE_COUNT, *CYCLE_INTERVAL_RANGE_S))
         self._steps_per_cycle = max(1, round(cycle_interval_s / self.step_s))
