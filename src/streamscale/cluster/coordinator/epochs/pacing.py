@@ -23,8 +23,8 @@ _EPOCH_LENGTH_PER_SUBTASK_S = 0.05
 _SHARED_WORKER_EPOCH_LENGTH_S = 0.25
 # An epoch takes about 0.15 ms of the coordinator's core for each node.
 EPOCH_LENGTH_PER_NODE_S = 0.00022
-# A checkpoint takes about 0.045 ms of that core for each worker, so a catch-up has no more than one in this time.
-_CATCH_UP_INTERVAL_PER_WORKER_S = 0.00016
+# A checkpoint takes about 0.045 ms of that core for each worker, so early ones are at least this far apart.
+CHECKPOINT_INTERVAL_PER_WORKER_S = 0.00016
 # Epochs are shortened until one passes through all stages in about this time.
 _TARGET_PIPELINE_LATENCY_S = 0.5
 # In epoch lengths. Epochs that queue at the sources delay the news of a backlog's end.
@@ -320,7 +320,7 @@ class EpochPacer:
         return any(cost.is_measured for cost in self._costs.values())
 
     def _get_interval_s(self) -> float:
-        min_interval_s = _CATCH_UP_INTERVAL_PER_WORKER_S * self._worker_count if self.is_backlogged else math.inf
+        min_interval_s = CHECKPOINT_INTERVAL_PER_WORKER_S * self._worker_count if self.is_backlogged else math.inf
         if min_interval_s >= self._interval_s:
             return self._interval_s
         return max(min_interval_s, self.catch_up.get_interval_s(self._interval_s))

@@ -9,6 +9,7 @@ from collections.abc import Collection, Iterator
 import numpy as np
 
 from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.epochs.pacing import CHECKPOINT_INTERVAL_PER_WORKER_S
 from streamscale.cluster.coordinator.shifting.balance import (
     MIN_OVERLOAD,
     GroupBalancer,
@@ -69,7 +70,8 @@ class ShiftPlanner:
 
     def needs_checkpoint(self, last_checkpoint_s: float, now_s: float) -> bool:
         """Shifts come in series, and each can follow only a checkpoint that started before its cause was known."""
-        return last_checkpoint_s + _MIN_SHIFT_INTERVAL_S <= now_s < self._shifted_at_s + _SHIFT_SERIES_S
+        interval_s = max(_MIN_SHIFT_INTERVAL_S, CHECKPOINT_INTERVAL_PER_WORKER_S * len(self._costs.slots))
+        return last_checkpoint_s + interval_s <= now_s < self._shifted_at_s + _SHIFT_SERIES_S
 
     def plan_shift(
         self, epoch: int, processed_epoch: int, may_move_partitions: bool, now_s: float
