@@ -7,7 +7,6 @@ The job is the first part of scenarios/noisy/noisy-peak.toml.
 
 import argparse
 import asyncio
-import math
 import os
 import shutil
 import tempfile
@@ -70,8 +69,7 @@ async def drive_run(run, options, link_directory):
         await asyncio.sleep(0.05)
     await run.timer.sleep_until(options.rescale_at_s)
     parallelism = run.traces[name].parallelisms[-1]
-    rounding = math.ceil if options.scale > 1 else math.floor
-    target = {group: rounding(count * options.scale) for group, count in parallelism.items()}
+    target = {group: round(count * options.scale) for group, count in parallelism.items()}
     await asyncio.to_thread(client.rescale_job, name, target)
 
 

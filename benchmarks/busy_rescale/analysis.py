@@ -5,7 +5,7 @@ import numpy as np
 from benchmarks.full_size.analysis import group_rows
 
 STEP_S = 2
-SHARE_TIMES_S = (5, 10, 20)
+SHARE_TIMES_S = (5, 10, 20, 30)
 
 
 def format_series(values):
@@ -42,6 +42,8 @@ def print_analysis(tables, run):
     print(f"Maximum freshness in each {STEP_S} s:", format_series(freshness_s.reshape(-1, 20 * STEP_S).max(axis=1)))
     upload_times_s, upload_waits_s = compute_upload_waits(tables)
     for rescale in {row.start_time_s: row for row in tables.get("rescale", ())}.values():
+        if rescale.outcome == "refused":
+            continue
         start_s, end_s = rescale.start_time_s, rescale.start_time_s + rescale.duration_s
         print(
             f"Rescale at {start_s - origin_s:.1f} s: {rescale.outcome}, {rescale.subtasks} subtasks, "
@@ -51,7 +53,9 @@ def print_analysis(tables, run):
         if len(waits_s):
             print(f"  Wait for uploads: median {np.median(waits_s):.2f} s, maximum {waits_s.max():.2f} s")
         share_times_s, shares = compute_carried_shares(tables, start_s)
-        if (final_share := shares[-5:].mean()) > 0:
+        final_shares = shares[(end_s <= share_times_s) & (share_times_s <= origin_s + duration_s)]
+        if final_shares.any():
+            final_share = np.median(final_shares)
             carried = np.interp(np.add(start_s, SHARE_TIMES_S), share_times_s, shares / final_share)
             print(
                 f"  New workers had keyed records after {share_times_s[shares > 0][0] - start_s:.1f} s; of their share",

@@ -120,8 +120,17 @@ def limit_messages(receive_fragment):
     return receive_limited_fragment
 
 
+def refuse_automatic_moves(find_request_error):
+    def find_error(request, record, generation):
+        is_allowed = not generation or request.reason.startswith("A user")
+        return find_request_error(request, record, generation) if is_allowed else "the benchmark measures one rescale"
+
+    return find_error
+
+
 def install_hooks():
     hooks = {
+        "streamscale.cluster.coordinator.rescaling.requests": {"find_request_error": refuse_automatic_moves},
         "streamscale.storage.s3": {"_create_client": limit_client},
         "streamscale.engine.exchange.value_reads": {"ValueClient.read_values": limit_value_reads},
         "streamscale.engine.exchange.peers": {"PeerNetwork._receive_fragment": limit_messages},

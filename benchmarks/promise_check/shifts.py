@@ -22,14 +22,17 @@ UNDISTURBED_JOBS = ("autoscaled", "relay")
 RANDOM_PLAN_PROBABILITY = 0.9
 # Of each key group in one shift. Each shift draws one of each, so that some loans are long and some are repeated.
 LOAN_PROBABILITIES, RETURN_PROBABILITIES = (0, 0.02, 0.1, 0.3), (0, 0, 0.1, 0.5, 1)
+FILL_PROBABILITY = 0.6  # that an added subtask borrows a key group that it will own
 
 
 def draw_holders(loans, generator):
     is_lent, draws = loans.holders != loans.owners, generator.random(len(loans.owners))
     borrowers = generator.integers(loans.worker_count, size=len(draws), dtype=loans.owners.dtype)
     starts_loan = ~is_lent & (draws < generator.choice(LOAN_PROBABILITIES)) & (borrowers != loans.excluded_borrowers)
+    starts_loan &= ~loans.is_empty[borrowers]
+    fills = loans.select_fill_candidates() & loans.is_filling & (draws < FILL_PROBABILITY)
     ends_loan = is_lent & (draws < generator.choice(RETURN_PROBABILITIES))
-    return np.select([starts_loan, ends_loan], [borrowers, loans.owners], loans.holders)
+    return np.select([fills, starts_loan, ends_loan], [loans.next_owners, borrowers, loans.owners], loans.holders)
 
 
 def add_random_shifts(shift_groups):
@@ -39,6 +42,8 @@ def add_random_shifts(shift_groups):
         may_disturb = planner._context.name not in UNDISTURBED_JOBS
         if is_random := may_disturb and generator.random() < RANDOM_PLAN_PROBABILITY:
             targets = {group: draw_holders(planner._loans[group], generator) for group in groups}
+            for group in groups if planner.rescale else ():
+                planner.rescale.adjust_holders(group, targets[group])
             shift = planner._apply_holders(epoch, targets)
         else:
             shift = shift_groups(planner, epoch, groups, now_s)
@@ -62,7 +67,10 @@ def allow_missing_estimates(balance_groups):
 def describe_shift(planner, shift, is_random):
     coordinator = Path(os.environ["STREAMSCALE_PID_FILE"]).stem
     entry = ShiftEntry(time.time(), planner._context.name, coordinator, is_random)
-    entry.is_interim, entry.is_during_rescale = planner._has_empty_worker, planner._rescale_target is not None
+    entry.is_interim, entry.is_during_rescale = (
+        bool(planner.rescale and planner.rescale.is_filling),
+        bool(planner.rescale),
+    )
     entry.moves_partitions = not planner._source_groups.isdisjoint(shift)
     for group, loans in planner._loans.items():
         node_ids = [slot.node_id for slot in index_workers(planner._assignment.placement[group])]

@@ -60,8 +60,7 @@ def measure_requests(cluster, mode):
         run_checkpoints(cluster, CHECKPOINTS_PER_RESCALE, False)
         cluster.switch_owners(owners, since_epoch)
         run_checkpoints(cluster, 1, False)
-        for store in cluster.stores:
-            store.drop_unowned()
+        cluster.drop_unowned()
         run_checkpoints(cluster, CHECKPOINTS_BETWEEN_RESCALES, True)
         workers = np.unique(owners)
         segment_counts = [len(cluster.catalog.select_segments("count", owners == worker)) for worker in workers]

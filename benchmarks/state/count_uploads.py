@@ -64,8 +64,8 @@ class WideOperator:
                 chunks += self.stores[sender].export_handover(added & (old_owners == sender), 0)
             store.accept_handover(added, self._epoch, chunks)
         samples += self.run_checkpoints(1, False)
-        for store in self.stores:
-            store.drop_unowned()
+        for worker, store in enumerate(self.stores):
+            store.drop_unowned(self._owners == worker)
         return samples
 
     def _assign_owners(self, worker_count):

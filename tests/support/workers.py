@@ -125,17 +125,17 @@ class WorkerHarness:
         self._broadcast(command, None if "handover_since_epoch" in fields else sorted(self.assignment.get_slots()))
         return command
 
-    def start_prefetch(self, assignment, is_peer_copy=False):
+    def start_prefetch(self, assignment, is_peer_copy=False, **fields):
         for slot in sorted(assignment.get_slots() - self.workers.keys()):
             self._deploy_worker(slot)
         addresses = _list_addresses(assignment)
         origin = {"peer_copy": protocol.PeerCopy(0, 0.0, 3)} if is_peer_copy else {"segments": list(self.segments)}
         generation, epoch = assignment.generation, self.committed_epoch
         change = describe_change(self.assignment, assignment)
-        self._broadcast(protocol.Prefetch(self.attempt, generation, epoch, change, addresses, **origin))
+        self._broadcast(protocol.Prefetch(self.attempt, generation, epoch, change, addresses, **origin, **fields))
 
-    def prefetch(self, assignment, is_peer_copy=False):
-        self.start_prefetch(assignment, is_peer_copy)
+    def prefetch(self, assignment, is_peer_copy=False, **fields):
+        self.start_prefetch(assignment, is_peer_copy, **fields)
         self.run_until(
             lambda: len(self.get_events(protocol.Prefetched, generation=assignment.generation)) == len(self.workers)
         )

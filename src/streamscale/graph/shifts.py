@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from streamscale.graph.assignment import Assignment, Slot
 
 Holders = NDArray[np.uint16]  # a worker for each key group
+NO_WORKER = np.iinfo(np.uint16).max
 
 
 class KeyGroupMoves(msgspec.Struct, frozen=True, array_like=True):
@@ -37,6 +38,11 @@ def index_workers(slots: tuple[Slot, ...]) -> dict[Slot, int]:
 
 
 def get_owning_workers(assignment: Assignment, group: str) -> Holders:
-    slots = assignment.placement[group]
-    indexes = index_workers(slots)
-    return np.array([indexes[slot] for slot in slots], np.uint16)[assignment.get_owners(group)]
+    return map_owning_workers(assignment, group, assignment)
+
+
+def map_owning_workers(assignment: Assignment, group: str, other: Assignment) -> Holders:
+    """Return the owners in assignment as workers of the group in other, with NO_WORKER for those that it lacks."""
+    indexes = index_workers(other.placement[group])
+    workers = np.array([indexes.get(slot, NO_WORKER) for slot in assignment.placement[group]], np.uint16)
+    return workers[assignment.get_owners(group)]

@@ -145,6 +145,8 @@ class StartEpoch(Message):
     # Their moves are not in shift. A worker that runs one or sends to one waits for its ShiftDecision.
     deferred_groups: list[str] = []
     continued_loans: Shift = {}  # at the switch: all loans of the new generation
+    # At the switch: the borrowers, as workers of the old generation, that hand over or keep a key group that moves.
+    moving_loans: Shift = {}
     spacing_s: float = 0.0  # until the next epoch or poll, if they are far apart. A MetricsReport then follows each.
 
 
@@ -195,6 +197,7 @@ class Prefetch(Message):
     # Only in the first round: the change to the current assignment, and the addresses of the new workers.
     change: AssignmentChange | None = None
     addresses: list[tuple[Slot, str]] = []
+    kept_loans: Shift = {}  # Likewise. Their borrowers will own them, and load nothing.
     segments: list[SegmentRef] = []  # for the added key groups, oldest first, without those sent before
     download_limit: DownloadLimit = DownloadLimit()
     mean_read_cost: float = 1.0  # of estimate_read_cost(segments), to which download_limit refers
@@ -368,6 +371,13 @@ class RestoreProgress(Message):
     preloaded_bytes: int = 0  # that it took from the downloads of a Preload
 
 
+class LoanDownloads(Message):
+    """Sent after each checkpoint epoch by a worker that has a stateful subtask without key groups of its own."""
+
+    epoch: int
+    remaining_bytes: dict[str, int]  # by forward group: borrowed, and not yet copied from the lender
+
+
 class Prefetched(Message):
     generation: int
     epoch: int
@@ -466,6 +476,7 @@ WorkerEvent = (
     | OutputBuffered
     | DeployRequest
     | RestoreProgress
+    | LoanDownloads
     | Prefetched
     | Published
     | PartPublished

@@ -1,10 +1,12 @@
 """Seeded interleavings of shifts with rescales, takeovers and lost workers."""
 
+import math
 from collections import Counter
 
 import pytest
 
 from streamscale.cluster.coordinator.attempt import Attempt
+from streamscale.cluster.coordinator.rescaling.loans import RescaleLoans
 from streamscale.cluster.coordinator.rescaling.rescale import Rescale
 from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from tests.cluster.coordinator.simulation.faults import run_random_faults
@@ -15,10 +17,13 @@ def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
     decide_shifts = ShiftPlanner.decide_deferred_shifts
 
     def count_shifts(attempt, now_s):
+        kept_loans = attempt.shifts.rescale and attempt.shifts.rescale.get_kept_loans()
         start_epoch(attempt, now_s)
         start = attempt.epochs._open[attempt.epochs.started_epoch].start
         counts.update([type(attempt.phase).__name__, *start.shift] if start.shift else [])
         counts["continued loans"] += bool(start.continued_loans)
+        if moves := start.moving_loans.get("count"):
+            counts["kept loans" if kept_loans else "handovers by a borrower"] += len(moves.key_groups)
 
     def count_decisions(planner, *arguments):
         for recipients, decision in decide_shifts(planner, *arguments):
@@ -46,12 +51,14 @@ def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
         "deferred events",
         "deferred count",
         "decision without a move",
+        "kept loans",
+        "handovers by a borrower",
         "abort after an interim assignment",
     }
 
 
 def test_prefetch_that_does_not_wait_for_returns_breaks_the_protocol(monkeypatch):
-    monkeypatch.setattr(ShiftPlanner, "get_prefetch_epoch", lambda _: 0)
+    monkeypatch.setattr(RescaleLoans, "get_prefetch_epoch", lambda loans: math.inf if loans.is_filling else 0)
     with pytest.raises(AssertionError, match="a prefetch replaces a loan"):
         for seed in range(1000, 1300):
             run_random_faults(seed, has_shifts=True)

@@ -34,6 +34,7 @@ class StoreCluster:
         self.owners = np.arange(KEY_GROUP_COUNT) % WORKER_COUNT
         self.borrowers = np.full(KEY_GROUP_COUNT, NO_BORROWER)
         self.shift_probability = 0.0  # of each key group, after a checkpoint
+        self.copying_workers = set()  # those that download all values of their loans
         self.remote_value_count = 0  # that borrowers have read
         self.epoch = 0
         self.uses_patches = False  # whether payloads are PatchedValues that change by small edits
@@ -160,7 +161,7 @@ class StoreCluster:
     def prefetch(self, owners, after_epoch=0):
         epoch = self.committed[0]
         for worker, store in enumerate(self.stores):
-            added = (owners == worker) & (self.owners != worker)
+            added = (owners == worker) & (self.owners != worker) & (self.borrowers != worker)
             store.prefetch(added, epoch, self.catalog.select_segments("count", added, after_epoch))
         return epoch
 
@@ -178,25 +179,34 @@ class StoreCluster:
             if not sum(store.poll() for store in self.stores):
                 time.sleep(0.001)
 
-    def export_chunks(self, export, owners, since_epoch):
+    def export_chunks(self, export, senders, owners, since_epoch):
         chunks = [[] for _ in self.stores]
         for sender, store in enumerate(self.stores):
             for receiver in set(range(WORKER_COUNT)) - {sender}:
-                chunks[receiver] += export(store, (self.owners == sender) & (owners == receiver), since_epoch)
+                moved = (senders == sender) & (owners == receiver) & (self.owners != receiver)
+                chunks[receiver] += export(store, moved & (self.borrowers != receiver), since_epoch)
         return chunks
 
     def prefetch_from_owners(self, owners, since_epoch):
-        epoch, chunks = self.committed[0], self.export_chunks(StateStore.export_changes, owners, since_epoch)
+        epoch = self.committed[0]
+        chunks = self.export_chunks(StateStore.export_changes, self.owners, owners, since_epoch)
         for worker, store in enumerate(self.stores):
-            store.prefetch_chunks((owners == worker) & (self.owners != worker), epoch, chunks[worker])
+            added = (owners == worker) & (self.owners != worker) & (self.borrowers != worker)
+            store.prefetch_chunks(added, epoch, chunks[worker])
         return epoch
 
     def switch_owners(self, owners, since_epoch):
-        chunks = self.export_chunks(StateStore.export_handover, owners, since_epoch)
+        """Borrowers hand over the key groups whose owner changes, or keep them."""
+        holders = np.where(self.borrowers == NO_BORROWER, self.owners, self.borrowers)
+        chunks = self.export_chunks(StateStore.export_handover, holders, owners, since_epoch)
         for receiver, store in enumerate(self.stores):
             store.accept_handover((owners == receiver) & (self.owners != receiver), self.epoch, chunks[receiver])
-        self.owners = owners
+        self.owners, self.borrowers = owners, np.where(self.owners == owners, self.borrowers, NO_BORROWER)
         return sum(len(chunk) for received in chunks for chunk in received)
+
+    def drop_unowned(self):
+        for worker, store in enumerate(self.stores):
+            store.drop_unowned(self.owners == worker)
 
     def shift_key_groups(self, borrowers):
         """A key group that has a borrower must keep it or return."""
@@ -207,7 +217,10 @@ class StoreCluster:
                 messages.append((self.stores[receiver].accept_return, store.return_key_groups(returned)))
             if (lent := is_changed & (self.owners == sender) & (borrowers == receiver)).any():
                 lender = Lender(str(sender), partial(self.read_lent_values, store))
-                messages.append((self.stores[receiver].borrow_key_groups, store.lend_key_groups(lent), lender))
+                borrow = partial(
+                    self.stores[receiver].borrow_key_groups, copies_values=receiver in self.copying_workers
+                )
+                messages.append((borrow, store.lend_key_groups(lent), lender))
         for function, *arguments in messages:
             function(*arguments)
         self.borrowers = borrowers.copy()

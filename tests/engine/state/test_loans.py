@@ -1,4 +1,5 @@
 import math
+from unittest import mock
 
 import numpy as np
 
@@ -16,7 +17,7 @@ def test_store_that_left_after_a_return_frees_its_rows_once(cluster):
     cluster.switch_owners(owners, 0)
     leaving.checkpoint = lambda *_: iter(())  # A worker checkpoints only the operators that it runs.
     cluster.run_checkpoint(range(200))
-    leaving.drop_unowned()
+    leaving.drop_unowned(owners == 0)
     cluster.poll_until(lambda: not leaving.poll())
     cluster.restore(owners)
     assert leaving._table.row_count == 0
@@ -46,4 +47,34 @@ def test_copy_from_a_lender_omits_rows_that_are_older_than_the_prefetched_ones(c
         cluster.wait_for_prefetch(epoch := cluster.prefetch_from_owners(owners, epoch))
     cluster.shift_key_groups(np.full(KEY_GROUP_COUNT, NO_BORROWER))
     cluster.switch_owners(owners, epoch)
+    cluster.verify_state()
+
+
+def test_borrower_that_copies_its_values_becomes_their_owner_without_another_read(cluster):
+    cluster.run_checkpoint(range(300), payload_bytes=20_000)
+    owners, borrower = np.where(cluster.owners == 0, 1, cluster.owners), cluster.stores[1]
+    cluster.copying_workers = {1}
+    cluster.shift_key_groups(np.where(cluster.owners == 0, 1, NO_BORROWER))
+    assert borrower.count_uncopied_bytes() > 1 << 20
+    cluster.poll_until(lambda: not (borrower.poll() or borrower.count_uncopied_bytes()))
+    read_count = cluster.remote_value_count
+    cluster.run_checkpoint(range(0, 300, 2))
+    assert cluster.switch_owners(owners, 0) == 0
+    cluster.run_checkpoint(range(300))
+    cluster.drop_unowned()
+    cluster.poll_until(lambda: not cluster.stores[0].poll())
+    assert (cluster.remote_value_count, cluster.stores[0]._table.row_count) == (read_count, 0)
+    with mock.patch.object(cluster.object_store, "get_ranges", side_effect=AssertionError):
+        cluster.restore(owners)
+        cluster.verify_state()
+
+
+def test_borrower_hands_over_only_the_changes_since_the_prefetch(cluster):
+    cluster.run_checkpoint(range(300), payload_bytes=2000)
+    owners = np.where(cluster.owners == 0, 2, cluster.owners)
+    cluster.shift_key_groups(np.where(cluster.owners == 0, 1, NO_BORROWER))
+    cluster.run_checkpoint(range(300), payload_bytes=2000, rewrite_fraction=1.0)
+    cluster.wait_for_prefetch(epoch := cluster.prefetch(owners))
+    cluster.run_checkpoint(range(10), payload_bytes=2000, rewrite_fraction=1.0)
+    assert cluster.switch_owners(owners, epoch) < 10 * 5000
     cluster.verify_state()

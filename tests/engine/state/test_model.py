@@ -15,11 +15,12 @@ def draw_owners(cluster):
 
 
 def shift_randomly(cluster, target_owners):
-    """Lend and return some key groups. None is lent to its owner, nor to the one that prefetches it."""
+    """Lend and return some key groups. None is lent to its owner, nor to or by its other one in a rescale."""
     random = cluster.random
     drawn = random.integers(WORKER_COUNT, size=KEY_GROUP_COUNT)
     drawn[(drawn == cluster.owners) | (drawn == target_owners) | (cluster.borrowers != NO_BORROWER)] = NO_BORROWER
     is_changed = random.random(KEY_GROUP_COUNT) < cluster.shift_probability
+    is_changed &= cluster.borrowers != target_owners
     cluster.shift_key_groups(np.where(is_changed, drawn, cluster.borrowers))
 
 
@@ -49,7 +50,10 @@ def rescale_cluster(cluster, workload, skips_prefetch):
     random, owners, since_epoch = cluster.random, draw_owners(cluster), 0
     if cluster.shift_probability:
         cluster.run_checkpoint([])
-        cluster.shift_key_groups(np.where(cluster.borrowers == owners, NO_BORROWER, cluster.borrowers))
+        # A next owner keeps some of its loans, and gets some more.
+        is_kept = (random.random(KEY_GROUP_COUNT) < 0.4) & (owners != cluster.owners)
+        borrowers = np.where(cluster.borrowers == owners, NO_BORROWER, cluster.borrowers)
+        cluster.shift_key_groups(np.where(is_kept & (borrowers == NO_BORROWER), owners, borrowers))
         cluster.run_checkpoint([])
     for round_index in range(random.integers(1, 3)):
         if skips_prefetch:
@@ -65,23 +69,28 @@ def rescale_cluster(cluster, workload, skips_prefetch):
                 store.cancel_prefetch()
             return
         cluster.wait_for_prefetch(since_epoch)
+    round_epoch = since_epoch
     if random.random() < 0.3 and not skips_prefetch:
-        cluster.prefetch(owners, since_epoch)
-    for _ in range(random.choice([0, 0, 1, 2])):
+        round_epoch = cluster.prefetch(owners, since_epoch)
+    for _ in range(copy_count := random.choice([0, 0, 1, 2])):
         cluster.run_epoch(random.choice(300, 20, replace=False), rewrite_fraction=0.5, delete_fraction=0.2)
-        since_epoch = cluster.prefetch_from_owners(owners, since_epoch)
+        since_epoch = round_epoch = cluster.prefetch_from_owners(owners, round_epoch)
         run_checkpoints(cluster, workload, random.integers(1, 3), random.random() < 0.3, target_owners=owners)
     if cluster.shift_probability:
         cluster.run_epoch([])
         cluster.checkpoint(allow_new_bases=False)
-        cluster.shift_key_groups(np.where(cluster.owners == owners, cluster.borrowers, NO_BORROWER))
+        is_returned = (cluster.owners != owners) & (cluster.borrowers != owners) & (copy_count > 0)
+        cluster.shift_key_groups(np.where(is_returned, NO_BORROWER, cluster.borrowers))
+    old_owners = cluster.owners
     cluster.switch_owners(owners, since_epoch)
     run_checkpoints(cluster, workload, 1, allow_new_bases=False, may_commit=False)
+    if cluster.shift_probability:
+        shift_randomly(cluster, old_owners)
+        run_checkpoints(cluster, workload, 1, allow_new_bases=False, may_commit=False)
     if random.random() < 0.25:
         return fail_attempt(cluster)
     cluster.commit()
-    for store in cluster.stores:
-        store.drop_unowned()
+    cluster.drop_unowned()
 
 
 @pytest.mark.parametrize(
@@ -126,6 +135,7 @@ def test_random_history_with_loans_matches_a_dictionary(cluster, monkeypatch):
     elif random.random() < 0.3:
         cluster.limit_disk(60_000)
     cluster.upload_probability, cluster.shift_probability = 0.4, random.choice([0.1, 0.5])
+    cluster.copying_workers = set(random.integers(WORKER_COUNT, size=2).tolist())
     options = {"rewrite_fraction": random.choice([0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
     run_history(cluster, (random.choice([30, 200]), options), may_skip_prefetch=random.random() < 0.5)
     assert cluster.remote_value_count > 0

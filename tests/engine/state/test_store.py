@@ -104,7 +104,7 @@ def test_handover_carries_only_the_changes_after_the_prefetch(cluster):
     cluster.run_checkpoint(range(20))
     assert cluster.switch_owners(ALL_ON_FIRST_WORKER, 1) < 0.02 * moved_bytes
     cluster.run_checkpoint(range(20))
-    cluster.stores[1].drop_unowned()
+    cluster.stores[1].drop_unowned(cluster.owners == 1)
     cluster.poll_until(lambda: cluster.get_disk_bytes("worker-1") < 0.1 * moved_bytes)
     cluster.verify_state()
 
@@ -367,8 +367,7 @@ def test_segment_chains_do_not_grow_with_repeated_handovers(cluster):
     for _ in range(15):
         cluster.switch_owners((cluster.owners + 1) % WORKER_COUNT, 0)
         cluster.run_checkpoint(range(12))
-        for store in cluster.stores:
-            store.drop_unowned()
+        cluster.drop_unowned()
         for _ in range(4):
             cluster.poll_until(lambda: not any(store.poll() for store in cluster.stores))
             cluster.run_checkpoint(range(12))

@@ -1,5 +1,7 @@
 """Output must not depend on shifts, whatever rescales and rollbacks they meet."""
 
+import math
+from collections import Counter
 from types import SimpleNamespace
 
 import numpy as np
@@ -9,7 +11,7 @@ from streamscale import Job
 from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from streamscale.engine.exchange import relay
 from streamscale.engine.state.store import StateStore
-from streamscale.graph.assignment import Slot
+from streamscale.graph.assignment import Assignment, Slot
 from streamscale.protocol import worker as protocol
 from tests.engine.worker import test_determinism as base
 from tests.engine.worker.test_determinism import EPOCH_COUNT, get_watermark_ms, run_to_end
@@ -36,6 +38,7 @@ class RandomShifts:
 
     def __init__(self, harness):
         self.harness, self.random = harness, np.random.default_rng(harness.random.randrange(1000))
+        self.counts = Counter()
         self.start_attempt()
 
     def start_attempt(self):
@@ -44,13 +47,18 @@ class RandomShifts:
         self.planner._log_moves = lambda now_s: None
         self.planner._update_estimates = lambda now_s: True
         self.planner._balance_groups = lambda groups: {
-            group: self.draw_holders(loans) for group, loans in self.planner._loans.items() if group in groups
+            group: self.draw_holders(group, loans) for group, loans in self.planner._loans.items() if group in groups
         }
 
-    def draw_holders(self, loans):
+    def draw_holders(self, group, loans):
         drawn = self.random.integers(loans.worker_count, size=len(loans.owners)).astype(np.uint16)
         drawn = np.where((loans.holders != loans.owners) | (drawn == loans.excluded_borrowers), loans.owners, drawn)
-        return np.where(self.random.random(len(drawn)) < 0.4, drawn, loans.holders)
+        if loans.is_filling:
+            drawn = np.where(loans.select_fill_candidates(), loans.next_owners, drawn)
+        holders = np.where(self.random.random(len(drawn)) < 0.4, drawn, loans.holders)
+        if self.planner.rescale:
+            self.planner.rescale.adjust_holders(group, holders)
+        return holders
 
     def shift(self):
         harness = self.harness
@@ -72,23 +80,41 @@ class RandomShifts:
         harness.run_steps(harness.random.randrange(300))
 
     def rescale(self, target):
-        harness = self.harness
-        self.planner.prepare_rescale(target)
-        while harness.committed_epoch < self.planner.get_prefetch_epoch():
+        harness, planner = self.harness, self.planner
+        planner.prepare_rescale(target, 0.0)
+        if planner.rescale.is_filling:
             self.shift()
             harness.checkpoint(get_watermark_ms(harness))
-        harness.prefetch(target, is_peer_copy=harness.random.random() < 0.5)
+            # The downloads may be incomplete, which must cost only time.
+            planner.rescale._downloads.clear()
+            planner.rescale.finish_filling_if_due(math.inf)
+        while harness.committed_epoch < planner.get_prefetch_epoch():
+            self.shift()
+            harness.checkpoint(get_watermark_ms(harness))
+        is_peer_copy, kept_loans = harness.random.random() < 0.5, planner.rescale.get_kept_loans()
+        harness.prefetch(target, is_peer_copy, kept_loans=kept_loans)
         since_epoch = harness.committed_epoch
         self.shift()
         if harness.random.random() < 0.2:
-            self.planner.end_rescale()
+            planner.end_rescale()
             return harness.cancel_prefetch()
         harness.start_epoch(get_watermark_ms(harness), is_checkpoint=True)
         harness.assignment = target
-        shift, loans = self.planner.switch_assignment(harness.epoch + 1, target, 0.0)
-        harness.start_epoch(
-            get_watermark_ms(harness), handover_since_epoch=since_epoch, shift=shift, continued_loans=loans
-        )
+        shifts = planner.switch_assignment(harness.epoch + 1, target, is_peer_copy, 0.0)
+        fields = dict(zip(["shift", "moving_loans", "continued_loans"], shifts, strict=True))
+        harness.start_epoch(get_watermark_ms(harness), handover_since_epoch=since_epoch, **fields)
+        self.counts.update(kept=len(kept_loans), moving=len(fields["moving_loans"]))
+        self.shift()
+
+
+def add_empty_subtasks(harness):
+    old, slots = harness.assignment, [Slot("node", index) for index in range(7)]
+    placement = {
+        group: (*each, harness.random.choice([slot for slot in slots if slot not in each] or slots))
+        for group, each in old.placement.items()
+    }
+    harness.generation += 1
+    return Assignment(harness.generation, placement, old.owners)
 
 
 def build_similar_assignment(harness):
@@ -133,6 +159,28 @@ def test_output_with_shifts_equals_that_of_one_worker(start_workers, monkeypatch
 
     assert run_to_end(harness) == expected
     assert sum(served_counts) > 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_output_with_subtasks_that_keep_their_loans_equals_that_of_one_worker(start_workers, seed):
+    expected = run_to_end(start_workers(build_job, parallelism=1))
+    harness = start_workers(build_job, range(2, 4), seed)
+    harness.checkpoint(get_watermark_ms(harness))
+    harness.deploy(interim := add_empty_subtasks(harness))
+    shifts = RandomShifts(harness)
+    while not shifts.counts["kept"]:
+        harness.checkpoint(get_watermark_ms(harness))
+        target = harness.build_assignment(1)
+        for group, slots in interim.placement.items():
+            owners = np.array(harness.random.choices(range(len(slots)), k=harness.graph.key_group_count), "<u2")
+            target.placement[group], target.owners[group] = slots, owners.tobytes()
+        shifts.rescale(target)
+    assert harness.get_events(protocol.LoanDownloads)
+    if seed % 2:
+        harness.checkpoint(get_watermark_ms(harness))
+    harness.kill_worker(harness.random.choice(list(harness.workers)))
+    harness.deploy(target if seed % 2 else interim)
+    assert run_to_end(harness) == expected
 
 
 def test_borrower_of_a_lost_lender_fails_the_attempt_and_keeps_its_own_state(start_workers):

@@ -143,8 +143,8 @@ class Attempt:
         self.phase = phases.Steady()
         self._stall_reasons = {slot: reason for slot, reason in self._stall_reasons.items() if slot in self.slots}
 
-    def schedule_switch(self, target: Assignment, handover_since_epoch: int, is_interim: bool) -> None:
-        self.phase, self._is_interim_switch = phases.SwitchScheduled(target, handover_since_epoch), is_interim
+    def schedule_switch(self, switch: phases.SwitchScheduled, is_interim: bool) -> None:
+        self.phase, self._is_interim_switch = switch, is_interim
 
     def commit_switch(self, deployment: Deployment, rescale: RescaleRecord, now_s: float) -> None:
         """Submit the new generation's first checkpoint in one commit with deployment and rescale."""
@@ -240,6 +240,8 @@ class Attempt:
                 self._committed_assignment, self._committed_slots = self.assignment, self.slots
                 if isinstance(self.phase, phases.Committing):
                     self.phase = phases.Steady() if self._is_interim_switch else phases.Releasing()
+                if not self._is_interim_switch:
+                    self.shifts.end_rescale()
                 self._is_interim_switch = False
             self._committed_epoch = draft.epoch
             if sinks := self._context.deployment.publishing_sinks:
@@ -329,15 +331,13 @@ class Attempt:
         return self.phase.allows_partitions and self.epochs.processed_epoch >= self.shifts.last_source_epoch
 
     def _allows_shifts(self) -> bool:
-        """An interim switch hands nothing over, so shifts need not wait for its commit."""
-        is_after_interim = self._is_interim_switch and self.phase.has_leaving_workers and not self.is_stopping
-        return self.has_checkpoint and (self.phase.allows_shifts or is_after_interim)
+        return self.has_checkpoint and self.phase.allows_shifts
 
     def _needs_checkpoint_for_shift(self, now_s: float) -> bool:
         if not self._allows_shifts() or self._uncommitted_checkpoint_count >= _MAX_SHIFT_CHECKPOINT_COUNT:
             return False
         delays_rescale = self.last_checkpoint_epoch < self.shifts.get_prefetch_epoch()
-        return delays_rescale or self.shifts.needs_checkpoint(self._last_checkpoint_s, now_s)
+        return self.shifts.needs_checkpoint(self._last_checkpoint_s, now_s, delays_rescale)
 
     def _start_epoch(self, now_s: float) -> None:
         context, epoch = self._context, self.epochs.started_epoch + 1
@@ -355,6 +355,7 @@ class Attempt:
         previous_slots, handover_since_epoch = self.slots, 0
         shift: Shift = {}
         deferred_groups: list[str] = []
+        moving_loans: Shift = {}
         continued_loans: Shift = {}
         follows_checkpoint = self.last_checkpoint_epoch == epoch - 1
         if follows_checkpoint and self._allows_shifts():
@@ -362,7 +363,9 @@ class Attempt:
                 epoch, self.epochs.processed_epoch, not self.epochs.has_discovered_partitions(), now_s
             )
         elif isinstance(switch := self.phase, phases.SwitchScheduled) and follows_checkpoint:
-            shift, continued_loans = self.shifts.switch_assignment(epoch, switch.assignment, now_s)
+            shift, moving_loans, continued_loans = self.shifts.switch_assignment(
+                epoch, switch.assignment, switch.has_peer_copies, now_s
+            )
             handover_since_epoch, self.phase = switch.handover_since_epoch, phases.Switched()
             self._adopt_assignment(switch.assignment)
             is_checkpoint |= self._is_interim_switch  # The next epoch can then lend to the new workers.
@@ -387,6 +390,7 @@ class Attempt:
             coordinator_time_ms=round(min(now_s, context.get_system_time_s()) * 1000),
             shift=shift,
             deferred_groups=deferred_groups,
+            moving_loans=moving_loans,
             continued_loans=continued_loans,
             spacing_s=self.long_epochs.spacing_s,
         )

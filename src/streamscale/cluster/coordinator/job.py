@@ -307,6 +307,8 @@ class JobMachine:
             case protocol.CheckpointRequest(), WithAttempt():
                 # A worker that has left joins no checkpoint. The next attempt gives its output to a current one.
                 self._apply_event(AttemptEnded("a removed worker has rejected output", is_failure=False), now_s)
+            case protocol.LoanDownloads() as downloads, WithAttempt(attempt=attempt) if attempt.shifts.rescale:
+                attempt.shifts.rescale.handle_report(slot, downloads, now_s)
             case protocol.Prefetched() as reply, Prefetching(prefetch=prefetch):
                 prefetch.handle_reply(slot, reply, now_s)
             case protocol.Stalled(reason=reason), WithAttempt(attempt=attempt):

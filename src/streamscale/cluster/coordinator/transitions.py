@@ -12,7 +12,7 @@ from typing import Any
 
 from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext
-from streamscale.cluster.coordinator.epochs.attempt_phases import SwitchComplete
+from streamscale.cluster.coordinator.epochs.attempt_phases import SwitchComplete, SwitchScheduled
 from streamscale.cluster.coordinator.recovery.launch import LAUNCH_TIMEOUT_S, Launch
 from streamscale.cluster.coordinator.rescaling.prefetch import PrefetchRounds
 from streamscale.cluster.coordinator.rescaling.rescale import Rescale
@@ -70,12 +70,15 @@ def _prepare_move(context: JobContext, state: Reserving, _event: PhaseDone, now_
     attempt.prepare_rescale(target := rescale.interim or rescale.target)
     if not rescale.interim:
         rescale.enter_phase("prefetch", now_s)
-    return Prefetching(attempt, rescale, PrefetchRounds(context, attempt.assignment, target, now_s))
+    return Prefetching(
+        attempt, rescale, PrefetchRounds(context, attempt.assignment, target, attempt.shifts.rescale, now_s)
+    )
 
 
 def _start_switch(_context: JobContext, state: Prefetching, _event: PhaseDone, now_s: float) -> Switching:
     rescale = state.rescale
-    state.attempt.schedule_switch(rescale.interim or rescale.target, state.prefetch.epoch, bool(rescale.interim))
+    switch = SwitchScheduled(rescale.interim or rescale.target, state.prefetch.epoch, state.prefetch.has_peer_copies)
+    state.attempt.schedule_switch(switch, bool(rescale.interim))
     if not rescale.interim:
         rescale.add_moved_bytes(state.prefetch.get_loaded_bytes())
         rescale.enter_phase("switch", now_s)

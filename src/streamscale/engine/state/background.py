@@ -67,6 +67,7 @@ class BackgroundIo:
         thread_count = min(MAX_CONCURRENCY, max(_MIN_DOWNLOAD_THREAD_COUNT, object_store.read_thread_count))
         self._download_executor = ThreadPoolExecutor(thread_count, "state-download")
         self._peer_executor = ThreadPoolExecutor(_PEER_THREAD_COUNT, "state-peer")
+        self._loan_executor = ThreadPoolExecutor(1, "state-loan")
         # Only one local copy runs at a time, so that reads of records find a short disk queue.
         self._file_executor = ThreadPoolExecutor(1, "state-file")
         self._close_executor = ThreadPoolExecutor(1, "state-close")
@@ -80,6 +81,9 @@ class BackgroundIo:
 
     def submit_peer_read(self, function: Callable[[], Result]) -> Future[Result]:
         return self._peer_executor.submit(function)
+
+    def submit_loan_copy(self, function: Callable[["BackgroundIo"], None]) -> None:
+        self._loan_executor.submit(function, self)
 
     def submit_local_copy(self, function: Callable[[], Result]) -> Future[Result]:
         return self._file_executor.submit(function)
@@ -177,6 +181,7 @@ class BackgroundIo:
         # An upload may be retrying. It holds its own references to the files that it reads.
         self._upload_executor.shutdown(wait=False, cancel_futures=True)
         self._peer_executor.shutdown(wait=False, cancel_futures=True)
+        self._loan_executor.shutdown(wait=False, cancel_futures=True)
         for executor in (self._download_executor, self._read_executor, self._file_executor, self._close_executor):
             executor.shutdown(cancel_futures=True)
 

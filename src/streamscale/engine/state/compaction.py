@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from streamscale.checkpoint.catalog import SegmentCatalog
-from streamscale.checkpoint.references import SegmentRef
+from streamscale.checkpoint.references import ObjectRange, SegmentInfo, SegmentRef
 from streamscale.engine.state.table import RowTable
 from streamscale.graph.assignment import KeyGroupMask
 
@@ -120,6 +120,17 @@ class CompactionPlanner:
     def record_return(self, chunk: SegmentRef, key_groups: KeyGroupMask) -> None:
         """Like record_handover. Returns are frequent, so they share one rewrite, which delays no checkpoint."""
         self._handovers.append((chunk, key_groups.copy()))
+
+    def record_kept_loan(self, key_groups: KeyGroupMask) -> None:
+        """Like record_handover of whole key groups. _catalog lacks the segments from before their loan."""
+        table, chunks = self._table, []
+        for base_epoch in np.unique(self.base_epochs[key_groups]).tolist():
+            mask = key_groups & (self.base_epochs == base_epoch)
+            listed, row_count = np.flatnonzero(mask).astype("<u2"), int(table.key_group_row_counts[mask].sum())
+            info = SegmentInfo(self._operator, 0, base_epoch, listed.tobytes(), row_count)
+            chunks.append((SegmentRef(info, ObjectRange("", 0, int(table.key_group_bytes[mask].sum()))), mask))
+        self._inherited += [chunk for chunk, _ in chunks]
+        self.record_handover(chunks)
 
     def set_chain_epochs(self, key_groups: KeyGroupMask, base_epochs: ArrayLike, purged_epochs: ArrayLike) -> None:
         """Adopt what the previous holder of key_groups knew. Bases that were written here before no longer count."""

@@ -3,6 +3,7 @@
 import threading
 import time
 from concurrent.futures import Future
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.layout import Records, Rows
+from streamscale.engine.state.lent_values import BorrowedFile
 from streamscale.engine.state.value_files import LocalFile, ValueFile
 
 
@@ -22,6 +24,7 @@ class ValueCopy:
     references: Records  # sorted by location
     new_locations: NDArray[np.int64]
     completion: Future[None] = field(default_factory=Future)
+    is_optional: bool = False  # it may wait behind many others
     _claim: threading.Lock = field(default_factory=threading.Lock)
 
     @property
@@ -52,7 +55,8 @@ class ValueCopy:
                 background.pace_copies(self.target.descriptor, self.size_bytes, time.monotonic() - start_s, None)
         elif not self.has_started:
             # The permit precedes the claim, so that a record which needs the block never waits for the limiter.
-            with background.read_limiter.acquire_permit(self.size_bytes):
+            is_stored = not isinstance(self.source, BorrowedFile)
+            with background.read_limiter.acquire_permit(self.size_bytes) if is_stored else nullcontext():
                 is_copied = self.run_copy()
             if is_copied:
                 background.pace_copies(self.target.descriptor, self.size_bytes, 0.0, time.thread_time() - start_cpu_s)

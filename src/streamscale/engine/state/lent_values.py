@@ -37,7 +37,7 @@ class BorrowedFile(ValueFile):
 
     def __init__(self, file_id: int, lender: Lender, field_name: str) -> None:
         super().__init__(file_id, ByteSource(f"the state of worker {lender.address}", _refuse_range_read))
-        self._lender = lender
+        self.lender = lender
         self._field_name = field_name
 
     def read_verified(self, references: Records) -> list[bytes]:
@@ -45,11 +45,11 @@ class BorrowedFile(ValueFile):
         return [content[start:end].tobytes() for start, end in zip([0, *ends], ends, strict=False)]
 
     def read_concatenated(self, references: Records) -> memoryview:
-        content = memoryview(self._lender.read_values(self._field_name, references["location"] & OFFSET_MASK))
+        content = memoryview(self.lender.read_values(self._field_name, references["location"] & OFFSET_MASK))
         ends = references["length"].astype(np.int64).cumsum().tolist()
         checksums = compute_checksums([content[start:end] for start, end in zip([0, *ends], ends, strict=False)])
         if len(content) != ends[-1] or np.count_nonzero(checksums != references["checksum"]):
-            raise LenderError(self._lender.address, "a value does not match its checksum")
+            raise LenderError(self.lender.address, "a value does not match its checksum")
         return content
 
 

@@ -175,6 +175,25 @@ class LoanBook:
         self._record_arrival(is_returned, until_epochs)
         return is_returned
 
+    def hand_over_key_groups(self, key_groups: KeyGroupMask) -> None:
+        """Those that are borrowed go to a new owner. Their rows remain as an outdated copy, as after a return."""
+        key_groups = key_groups & (self.borrowed_epochs != _NONE)
+        self.borrowed_epochs[key_groups], self._returned_epochs[key_groups] = _NONE, self._undo_log.checkpoint_epoch
+
+    def keep_key_groups(self, key_groups: KeyGroupMask) -> None:
+        """The borrower becomes their owner. It first copies any values that it still lacks."""
+        assert (self.borrowed_epochs[key_groups] < self._undo_log.checkpoint_epoch).all(), "a rollback would undo them"
+        rows = self._table.select_rows(key_groups)
+        for value_log in self._table.value_logs.values():
+            value_log.copy_borrowed_values(rows)
+        self.borrowed_epochs[key_groups] = self._restricted_until_epochs[key_groups] = _NONE
+
+    def cede_key_groups(self, key_groups: KeyGroupMask) -> None:
+        """A committed rescale has given them to another owner, so those that are lent will not return."""
+        self.lent_epochs[key_groups] = _NONE
+        for value_log in self._table.value_logs.values():
+            value_log.lent.remove_key_groups(key_groups)
+
     def commit(self, epoch: int, may_retain: bool) -> KeyGroupMask | None:
         """Return the outdated copies that must be dropped now. The undo log no longer refers to them."""
         self._uncommitted = [each for each in self._uncommitted if each.epoch >= epoch]

@@ -18,6 +18,7 @@ from streamscale.engine.state.exports import copy_rows, plan_handover_exports
 from streamscale.engine.state.layout import RowLayout, Rows
 from streamscale.engine.state.lent_values import Lender
 from streamscale.engine.state.loading import LoadTask, SegmentLoader, Task
+from streamscale.engine.state.loan_downloads import LoanDownloader
 from streamscale.engine.state.loans import Loan, LoanBook, Return
 from streamscale.engine.state.segments import decode_info, encode_segment, read_rows
 from streamscale.engine.state.sources import create_memory_source
@@ -58,6 +59,7 @@ class StateStore(StateAccess):
         self._loader = SegmentLoader(table, background)
         self._writer = CheckpointWriter(operator, table, background)
         self._loans = LoanBook(operator, table, self._undo_log, self._loader)
+        self._loan_downloader = LoanDownloader(table, background)
         self._drop_tasks: list[Task] = []  # of the queued tasks
         # By key group: if it was lent at its last export_changes, the epoch after which that export lacks changes.
         self._export_gap_epochs = np.full(key_group_count, _NEVER)
@@ -101,6 +103,7 @@ class StateStore(StateAccess):
         """
         self._steps.tasks.clear()
         self._background.replace_read_limiter()
+        self._loan_downloader.cancel_copies()
         self._is_downloading = False
         self._discard_fetched_values(math.inf)
         self._roll_back_table(epoch)
@@ -160,6 +163,8 @@ class StateStore(StateAccess):
 
     def poll(self) -> bool:
         """Apply a few milliseconds of background work, and return whether more is ready."""
+        if self._loan_downloader.has_parts:
+            self._loan_downloader.start_copies(self._loans.borrowed_epochs > 0)
         return self._steps.poll()
 
     def cancel_prefetch(self) -> None:
@@ -173,11 +178,13 @@ class StateStore(StateAccess):
     def export_handover(self, moved: KeyGroupMask, since_epoch: int) -> list[bytes]:
         """Release moved directly after a checkpoint, and return its changes after since_epoch.
 
-        The rows remain until drop_unowned, so that a rollback of the rescale loads nothing.
+        The rows remain until drop_unowned, so that a rollback of the rescale loads nothing. A borrower may hand over
+        too, unless the receiver has had a copy from the lender, which would have a gap.
         """
         self._steps.finish_restore()
         self._writer.release_key_groups(moved)
         self._owned &= ~moved
+        self._loans.hand_over_key_groups(moved)
         self._released_epochs[moved] = self._undo_log.checkpoint_epoch
         return self.export_changes(moved, since_epoch)
 
@@ -199,18 +206,25 @@ class StateStore(StateAccess):
         return [encode_segment(self._operator, self._layout, draft, readers)[1] for draft in drafts]
 
     def accept_handover(self, added: KeyGroupMask, epoch: int, chunks: list[bytes]) -> None:
-        """End the prefetch and own added, as of the checkpoint at epoch. chunks are those of all senders."""
+        """End the prefetch and own added, as of the checkpoint at epoch. chunks are those of all senders.
+
+        Those of added that are borrowed need neither a prefetch nor a chunk.
+        """
         self._steps.finish_restore()
         while self._steps.tasks:
             self._steps.run_task(self._steps.tasks.popleft())
-        self._steps.run_task(self._load_chunks(added, chunks))
+        self._steps.run_task(self._load_chunks(added & ~self._owned, chunks))
+        if (kept := added & self._owned).any():
+            self._loans.keep_key_groups(kept)
+            self._writer.planner.record_kept_loan(kept)
         self._undo_log.checkpoint_epoch = epoch
         self._acquire_key_groups(added, epoch)
         self.prefetched_epoch, self.prefetched_bytes = None, 0
         self._wake()
 
-    def drop_unowned(self) -> None:
-        """Free the key groups that were handed over. The work continues in poll()."""
+    def drop_unowned(self, assigned: KeyGroupMask) -> None:
+        """Free the key groups that a committed rescale has taken away. The work continues in poll()."""
+        self._loans.cede_key_groups(~assigned)
         if self._undo_log.checkpoint_epoch < self._committed_epoch:
             # The operator has left this worker, so no checkpoint has closed the changes of its last returned loans.
             self._undo_log.clear(self._undo_log.checkpoint_epoch)
@@ -221,12 +235,19 @@ class StateStore(StateAccess):
         self._release_for_loan(key_groups)
         return self._loans.lend_key_groups(key_groups, self._writer)
 
-    def borrow_key_groups(self, loan: Loan, lender: Lender) -> None:
-        """No prefetch may include the key groups of loan."""
+    def borrow_key_groups(self, loan: Loan, lender: Lender, copies_values: bool = False) -> None:
+        """No prefetch may include the key groups of loan. With copies_values, poll() downloads all of their values."""
         self._steps.finish_restore()
         while self._drop_tasks:
             self._steps.run_task(self._drop_tasks.pop(0))
-        self._owned |= self._loans.borrow_key_groups(loan, lender, self._writer)
+        self._owned |= (borrowed := self._loans.borrow_key_groups(loan, lender, self._writer))
+        if copies_values:
+            self._loan_downloader.add_key_groups(borrowed)
+            self._wake()
+
+    def count_uncopied_bytes(self) -> int:
+        """Return what the downloads of loans with copies_values have yet to cover."""
+        return self._loan_downloader.count_remaining_bytes()
 
     def return_key_groups(self, key_groups: KeyGroupMask) -> Return:
         self._release_for_loan(key_groups)

@@ -99,6 +99,7 @@ class ValueLog:
         if (file := self._borrowed_files.get(lender.address)) is None:
             file = BorrowedFile(self._allocate_file_id(is_remote=True), lender, self._field_name)
             self._files[file.file_id] = self._borrowed_files[lender.address] = file
+        file.lender = lender  # A copy may have kept the file since an earlier attempt.
         file.rows.clear()  # Only a download of the whole file would need them.
         previous_ids = previous["location"] >> OFFSET_BITS
         is_local = (previous_ids > 0) & ~self._is_remote.take(previous_ids)
@@ -112,13 +113,29 @@ class ValueLog:
         for file in self._borrowed_files.values():
             (indexes,) = (file_ids == file.file_id).nonzero()
             for copy in self._copies.values() if len(indexes) else ():
-                if copy.source is file and (is_covered := np.isin(rows[indexes], copy.rows, kind="sort")).any():
+                is_pending = copy.source is file and (copy.has_started or not copy.is_optional)
+                if is_pending and (is_covered := np.isin(rows[indexes], copy.rows, kind="sort")).any():
                     indexes = indexes[~is_covered]
                     completions.append(copy.completion)
             for copy in self._create_copies(file, rows[indexes], references.take(indexes)):
                 self._background.submit_peer_read(copy.run_copy)
                 completions.append(copy.completion)
         return completions
+
+    def is_borrowed(self, references: Records) -> NDArray[np.bool_]:
+        return np.isin(references["location"] >> OFFSET_BITS, [file.file_id for file in self._borrowed_files.values()])
+
+    def create_loan_copies(self, rows: Rows, references: Records) -> Iterator[ValueCopy]:
+        """Yield copies of the values that are still at a lender. No read waits for one until it has started."""
+        for file in self._borrowed_files.values():
+            (indexes,) = (references["location"] >> OFFSET_BITS == file.file_id).nonzero()
+            for copy in self._create_copies(file, rows[indexes], references.take(indexes)):
+                copy.is_optional = True
+                yield copy
+
+    def copy_borrowed_values(self, rows: Rows) -> None:
+        """Block until no value of rows is at a lender."""
+        self._copy_borrowed_values(rows, self._records.read_field(self._field_name, rows))
 
     def append_values(self, values: Sequence[bytes]) -> Iterator[tuple[slice, Records]]:
         """Write values in parts, and yield each part with its references, which the caller must retain at once."""

@@ -156,10 +156,10 @@ class Attempt:
                 self._partitions[source] += names
         if is_switch := command.generation != old_plan.assignment.generation:
             assert self._next_generation is not None and self._next_generation.generation == command.generation
-            self._next_generation.plan_source_handovers(self.plan, self._partitions)
+            handovers = self._next_generation.plan_switch(self._partitions, command.moving_loans)
             self._activate_plan(self._next_generation.plan)
             self._shifted_plan = self.plan.apply_shift(command.continued_loans)
-            handovers, self._next_generation = self._next_generation.handovers, None
+            self._next_generation = None
             self.received_copies.clear()  # those of aborted rescales
         now_s = time.monotonic()
         done = EpochDone(self.number, command.epoch)
@@ -193,8 +193,9 @@ class Attempt:
         for index, handover in handovers.items():
             if handover.moved:
                 self.tasks.add_task(SendHandoverTask(index, epoch, handover.moved))
-            if handover.old_owner_count:
-                self.tasks.add_task(AcceptHandoverTask(index, epoch, handover.added, handover.old_owner_count))
+            if handover.sender_count or (index in self._environment.stores and handover.kept.any()):
+                gained = handover.added | handover.kept
+                self.tasks.add_task(AcceptHandoverTask(index, epoch, gained, handover.sender_count))
         self._queue_processing(epoch)
 
     def apply_decision(self, decision: ShiftDecision) -> None:
@@ -222,8 +223,8 @@ class Attempt:
         if command.generation != self._committed_generation:
             self._committed_generation = command.generation
             self._environment.close_idle_links((self.number, command.epoch))
-            for store in self._environment.stores.values():
-                store.drop_unowned()
+            for index, store in self._environment.stores.items():
+                store.drop_unowned(self.plan.get_owned_key_groups(index))
 
     def start_prefetch(self, command: Prefetch) -> None:
         if self._next_generation is None or self._next_generation.generation != command.generation:
@@ -386,6 +387,8 @@ class Attempt:
                 epoch.add_work(self._publishing_s.get(each.name, 0.0), each.origin_shares)
             epoch.done.checkpoint_s += sum(self._publishing_s.values())
             self._publishing_s.clear()
+            if epoch.command.is_checkpoint:
+                self._shifter.report_downloads(epoch)
             self._executor.finish_epoch(epoch)
 
     def _sample_task(self, sampler: WorkSampler, group: str, record_count: int) -> None:

@@ -21,6 +21,7 @@ from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.engine.worker.setups import SetupError
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_partition_key_group
+from streamscale.graph.shifts import NO_WORKER, Shift, get_owning_workers, index_workers, map_owning_workers
 from streamscale.graph.transfer import MAX_ADDED_LAG_S, MAX_TRANSFER_FRACTION
 from streamscale.protocol.worker import COPY_PART_BYTES, PartitionNames, PeerCopy, Prefetch, Prefetched
 
@@ -40,7 +41,8 @@ class HandoverPlan:
 
     moved: dict[str, KeyGroupMask]  # by the new owner's address
     added: KeyGroupMask
-    old_owner_count: int
+    sender_count: int
+    kept: KeyGroupMask  # borrowed, and then its own
 
 
 class _ScheduledCopy(NamedTuple):
@@ -83,8 +85,10 @@ class NextGeneration:
         self.plan = WorkerPlan(environment.job, graph, environment.slot, assignment, addresses)
         self.handovers: dict[int, HandoverPlan] = {}  # by operator index
         self._environment = environment
+        self._current = current.assignment
+        self._operator_indexes = current.operators.keys() | self.plan.operators.keys()
         environment.setups.start_setups(self.plan.operators)
-        for index in sorted(current.operators.keys() | self.plan.operators.keys()):
+        for index in sorted(self._operator_indexes):
             spec = graph.operators[index]
             # An async operator's handover is empty. It delays the new owner's calls until the old owner's have ended.
             is_async = isinstance(environment.job.vertices[index].implementation, AsyncMapOperator)
@@ -93,12 +97,12 @@ class NextGeneration:
                 or is_async
                 or (self.plan if index in self.plan.operators else current).is_in_band(index)
             ):
-                self.handovers[index] = self._plan_handover(current, index, np.ones(graph.key_group_count, bool))
+                self.handovers[index] = self._plan_handover(index, command.kept_loans)
             if spec.is_stateful and index not in environment.stores:
                 environment.open_store(index).restore(committed_epoch, current.get_owned_key_groups(index), [], True)
-        self.plan_source_handovers(current, partitions)
+        self._plan_source_handovers(partitions, {})
         self._stateful = {index: each for index, each in self.handovers.items() if graph.operators[index].is_stateful}
-        self._receiving = {index: each for index, each in self._stateful.items() if each.old_owner_count}
+        self._receiving = {index: each for index, each in self._stateful.items() if each.sender_count}
         self._unanswered: Prefetch | None = None
         self._incoming_copies: dict[int, _IncomingCopies] = {}  # by operator index, until they are complete
         self._copy_receivers: set[str] = set()  # addresses
@@ -112,14 +116,14 @@ class NextGeneration:
         self._links_opened = environment.open_links(self.plan.get_peer_addresses() | new_owners, duration_s)
         self._links_opened.add_done_callback(lambda _: environment.wake())
 
-    def plan_source_handovers(self, current: WorkerPlan, partitions: PartitionNames) -> None:
-        """A source hands over only the key groups that hold a partition. Call it again at the switch."""
+    def plan_switch(self, partitions: PartitionNames, moving_loans: Shift) -> dict[int, HandoverPlan]:
+        """Return the handovers by operator index."""
         graph = self._environment.graph
-        for index in current.operators.keys() | self.plan.operators.keys():
-            if names := partitions.get(graph.operators[index].name):
-                has_content = np.zeros(graph.key_group_count, bool)
-                has_content[[get_partition_key_group(each, len(has_content)) for each in range(len(names))]] = True
-                self.handovers[index] = self._plan_handover(current, index, has_content)
+        for index in self.handovers:
+            if graph.group_names[graph.operators[index].name] in moving_loans:
+                self.handovers[index] = self._plan_handover(index, moving_loans)
+        self._plan_source_handovers(partitions, moving_loans)
+        return self.handovers
 
     def start_round(self, command: Prefetch) -> None:
         self._unanswered = command
@@ -132,9 +136,7 @@ class NextGeneration:
                 store = self._environment.stores[index]
                 store.prefetch(handover.added, command.epoch, segments, read_weight, self._lag_per_store_s)
             return
-        self._incoming_copies = {
-            index: _IncomingCopies(each.old_owner_count) for index, each in self._receiving.items()
-        }
+        self._incoming_copies = {index: _IncomingCopies(each.sender_count) for index, each in self._receiving.items()}
         self._unsent_copies = sorted(self._schedule_copies(command.peer_copy), key=lambda copy: copy.due_s)[::-1]
 
     def advance_round(self, received_copies: list[StateCopy]) -> float:
@@ -171,13 +173,25 @@ class NextGeneration:
                 return
             self._resume_copies_at_s += (time.monotonic() - start_s) / MAX_TRANSFER_FRACTION
 
-    def _plan_handover(self, current: WorkerPlan, index: int, has_content: KeyGroupMask) -> HandoverPlan:
+    def _plan_source_handovers(self, partitions: PartitionNames, loans: Shift) -> None:
+        """A source hands over only the key groups that hold a partition."""
+        graph = self._environment.graph
+        for index in self._operator_indexes:
+            if names := partitions.get(graph.operators[index].name):
+                has_content = np.zeros(graph.key_group_count, bool)
+                has_content[[get_partition_key_group(each, len(has_content)) for each in range(len(names))]] = True
+                self.handovers[index] = self._plan_handover(index, loans, has_content)
+
+    def _plan_handover(self, index: int, loans: Shift, has_content: KeyGroupMask | bool = True) -> HandoverPlan:
         graph = self._environment.graph
         group = graph.group_names[graph.operators[index].name]
-        old_owned = current.get_owned_key_groups(index) & has_content
-        new_owned = self.plan.get_owned_key_groups(index) & has_content
-        old_owners = current.split_by_owner(group, new_owned)
-        return HandoverPlan(self.plan.split_by_owner(group, old_owned), new_owned & ~old_owned, len(old_owners))
+        owners = get_owning_workers(self._current, group)
+        is_moved = has_content & (owners != map_owning_workers(self.plan.assignment, group, self._current))
+        senders = loans[group].apply_to(owners) if group in loans else owners
+        own_index = index_workers(self._current.placement[group]).get(self._environment.slot, NO_WORKER)
+        is_held, is_gained = is_moved & (senders == own_index), is_moved & self.plan.get_owned_key_groups(index)
+        added, moved = is_gained & ~is_held, self.plan.split_by_owner(group, is_held)
+        return HandoverPlan(moved, added, len(np.unique(senders[added])), is_gained & is_held)
 
     def _schedule_copies(self, peer_copy: PeerCopy) -> Iterator[_ScheduledCopy]:
         """Yield the parts for each new owner in order, at equal intervals from a random start."""

@@ -1,6 +1,7 @@
 """A worker's side of a shift: it lends, borrows and returns key groups before an epoch. See journal/shifts.md."""
 
 import time
+from collections import Counter
 from collections.abc import Iterator, Mapping
 from functools import partial
 
@@ -15,6 +16,7 @@ from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.engine.worker.tasks import AcceptTransfersTask, Epoch, SendTransfersTask, TaskQueue
+from streamscale.protocol.worker import LoanDownloads
 
 
 class Shifter:
@@ -71,10 +73,19 @@ class Shifter:
             returned_at_s = time.monotonic()
             if store and transfer.loan:
                 read_values = partial(environment.read_borrowed_values, command.attempt, transfer.sender, index)
-                store.borrow_key_groups(transfer.loan, Lender(transfer.sender, read_values))
+                is_empty = not task.epoch.plan.operators[index].assigned.any()
+                store.borrow_key_groups(transfer.loan, Lender(transfer.sender, read_values), copies_values=is_empty)
             self._record_times(task, start_s, returned_at_s)
         self._tasks.forget_value_reads(index)
         self._reset_counts(index)
+
+    def report_downloads(self, epoch: Epoch) -> None:
+        remaining_bytes = Counter[str]()
+        for index, store in self._environment.stores.items():
+            if (operator := epoch.plan.operators.get(index)) and not operator.assigned.any():
+                remaining_bytes[operator.group] += store.count_uncopied_bytes()
+        if remaining_bytes:
+            self._environment.emit(LoanDownloads(epoch.command.attempt, epoch.command.epoch, dict(remaining_bytes)))
 
     def _plan_tasks(
         self, old_plan: WorkerPlan, new_plan: WorkerPlan, epoch: Epoch

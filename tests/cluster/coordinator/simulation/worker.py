@@ -12,7 +12,7 @@ import numpy as np
 
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
-from streamscale.graph.shifts import get_owning_workers, index_workers
+from streamscale.graph.shifts import get_owning_workers, index_workers, map_owning_workers
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.protocol import worker as protocol
 from streamscale.protocol.deploy_bases import DeployBases
@@ -105,7 +105,7 @@ class ModelWorker:
                 if command.change:
                     self._next_assignment = command.change.apply_to(self._assignment)
                     self.addresses = self.addresses | dict(command.addresses)
-                    self._verify_prefetch()
+                    self._verify_prefetch(command.kept_loans)
                 self._load_segments(self._prefetched, command.segments)
                 if command.peer_copy:
                     self._copy_from_peers(command)
@@ -159,9 +159,14 @@ class ModelWorker:
         for group, moves in shift.items():
             self._holders[group] = moves.apply_to(self._holders[group])
 
-    def _verify_prefetch(self):
+    def _verify_prefetch(self, kept_loans):
         added = self._next_assignment.get_owned_mask("count", self._slot)
+        self._kept = set(np.frombuffer(kept_loans["count"].key_groups, "<u2").tolist()) if kept_loans else set()
+        self._has_peer_copy = False
         for key_group in set(np.flatnonzero(added).tolist()) - set(self._list_owned("count")):
+            if key_group in self._kept:
+                assert key_group in self._list_held("count"), "a key group is neither prefetched nor borrowed"
+                continue
             is_settled = self._shifted_epochs.get(key_group, 0) <= self._committed_epoch
             assert is_settled and key_group not in self._list_held("count"), "a prefetch replaces a loan"
 
@@ -179,6 +184,9 @@ class ModelWorker:
         if self._next_assignment:
             added = set(np.flatnonzero(self._next_assignment.get_owned_mask("count", self._slot)).tolist())
             assert not added & (now_held - held - set(self._list_owned("count"))), "a loan replaces a prefetch"
+            assert not self._kept & (now_held ^ held), "a kept loan moves"
+        if self._committed_epoch < self._switch_epoch:
+            assert not self._previously_owned & now_held - set(self._list_owned("count")), "a loan replaces old rows"
         return held - now_held, now_held - held
 
     def _load_segments(self, state, segments):
@@ -186,7 +194,16 @@ class ModelWorker:
             for key_group, changes in self._data.segments[segment.location.path].items():
                 state[key_group] = [item for item in state[key_group] if item[0] <= segment.info.since_epoch] + changes
 
+    def _verify_moving_loans(self, start):
+        owners, holders = get_owning_workers(self._assignment, "count"), self._holders["count"]
+        next_owners = map_owning_workers(self._next_assignment, "count", self._assignment)
+        senders = start.moving_loans["count"].apply_to(owners) if "count" in start.moving_loans else owners
+        assert (senders == holders)[owners != next_owners].all(), "a sender does not hold its key group"
+        is_direct = (senders != owners) & (senders != next_owners)
+        assert not (self._has_peer_copy and is_direct.any()), "a borrower hands over after a copy from its lender"
+
     def _copy_from_peers(self, command):
+        self._has_peer_copy = True
         for key_group in np.flatnonzero(self._next_assignment.get_owned_mask("count", self._slot)).tolist():
             peers = [self._data.workers[self.attempt, slot] for slot in self._assignment.placement["count"]]
             changes = max([peer._state.get(key_group, []) for peer in peers], key=len)
@@ -221,6 +238,7 @@ class ModelWorker:
         self._restored_epoch = self._checkpoint_epoch = deploy.epoch
         self._next_assignment, self._prefetched = None, defaultdict(list)
         self._shifted_epochs, self._committed_epoch, self._started_checkpoint_epoch = {}, deploy.epoch, None
+        self._switch_epoch = 0
         self._reset_holders()
         self._epochs, self._deferred, self._output = deque(), {}, []
         self._parts, self._publish_epoch = deque(deploy.unpublished), 0
@@ -234,7 +252,10 @@ class ModelWorker:
             has_shift = any("events" in each.shift for each in [start, *(queued[0] for queued in self._epochs)])
             assert not has_shift, "a partition is added before its series has arrived"
         if start.generation != self._assignment.generation:
-            previous, prefetched = self._list_owned("count"), self._prefetched
+            if not is_joining:
+                self._verify_moving_loans(start)
+            self._previously_owned, self._switch_epoch = set(self._list_owned("count")), start.epoch
+            previous, prefetched = (self._list_held("count"), self._previously_owned), self._prefetched
             self._assignment, self._prefetched = self._next_assignment, defaultdict(list)
             assert self._assignment and start.generation == self._assignment.generation
             self.bases.add_generation(self.attempt, self._assignment, self.addresses)
@@ -260,7 +281,7 @@ class ModelWorker:
         while received:
             key_group = received.pop()
             self._state[key_group] = data.transfers.pop((*key, key_group))
-        for key_group in previous or ():
+        for key_group in previous[0] if previous else ():
             changes = [item for item in self._state[key_group] if item[0] > start.handover_since_epoch]
             data.handovers[*key, key_group] = changes
         if owned is None:
@@ -270,7 +291,11 @@ class ModelWorker:
             self._cut_partition(start, index, int(partitions[index]), previous is not None) for index in indexes
         ):
             return False
-        added = [] if previous is None else [key_group for key_group in owned[2] if key_group not in previous]
+        added = (
+            []
+            if previous is None
+            else [key_group for key_group in owned[2] if key_group not in {*previous[0], *previous[1]}]
+        )
         if len(data.cuts[key]) < len(partitions) or any((*key, each) not in data.handovers for each in added):
             return False
         for key_group in added:
@@ -281,6 +306,9 @@ class ModelWorker:
                 if (key_group := get_key_group(event)) in owned[1]:
                     self._state[key_group].append((start.epoch, event))
                     self._output.append((key_group, event, len(self._state[key_group])))
+        if start.is_checkpoint and self._slot in self._placements[start.generation]["count"] and not owned[2]:
+            remaining_bytes = sum(0 <= start.epoch - self._shifted_epochs.get(each, -9) < 3 for each in owned[1])
+            self._emit(protocol.LoanDownloads(self.attempt, start.epoch, {"count": remaining_bytes}))
         done = self._build_report(start, partitions, {index: data.cuts[key][index] for index in indexes}, owned[1])
         self._emit(protocol.Failed(self.attempt, data.error, is_persistent=True) if data.error else done)
         return True

@@ -19,21 +19,17 @@ class Phase:
     allows_partitions = True
     # Whether workers outside the latest assignment may still need commits, to publish their output.
     has_leaving_workers = False
-    # Until a switch is committed, old owners keep the rows that they handed over, and could not borrow them.
-    allows_shifts = False
+    allows_shifts = True
 
 
 class Steady(Phase):
     """The latest assignment is committed, and no other worker runs."""
-
-    allows_shifts = True
 
 
 class Preparing(Phase):
     """The workers of the next generation prefetch."""
 
     allows_bases = False
-    allows_shifts = True
 
 
 @dataclass(frozen=True)
@@ -42,7 +38,8 @@ class SwitchScheduled(Phase):
 
     assignment: Assignment
     handover_since_epoch: int
-    allows_bases = False
+    has_peer_copies: bool
+    allows_bases = allows_shifts = False
 
 
 class Switched(Phase):
@@ -70,10 +67,11 @@ class Committing(Phase):
 class Releasing(Phase):
     """Workers that the committed rescale removed still have output to publish."""
 
-    has_leaving_workers = allows_shifts = True
+    has_leaving_workers = True
 
 
 class Draining(Phase):
     """No epoch starts after the next checkpoint."""
 
     has_leaving_workers = True
+    allows_shifts = False

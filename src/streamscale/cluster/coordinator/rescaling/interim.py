@@ -1,6 +1,6 @@
-"""The interim assignment of a scale-up, whose added subtasks own nothing. See journal/shifts.md.
+"""The interim assignment of a scale-up, whose added subtasks own nothing. See journal/scale-up-loans.md.
 
-It takes effect without a transfer. Shifts then lend key groups to the new workers, while they prefetch their own.
+It takes effect without a transfer. The new workers then borrow the key groups that they will own: see loans.py.
 """
 
 from collections.abc import Mapping

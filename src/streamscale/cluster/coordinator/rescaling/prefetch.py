@@ -16,9 +16,11 @@ from streamscale.cluster.coordinator.recovery.segment_distribution import (
     select_reads,
 )
 from streamscale.cluster.coordinator.rescaling.download_pacing import MIN_READ_COUNT
+from streamscale.cluster.coordinator.rescaling.loans import MAX_RETURN_BYTES, RescaleLoans
 from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import describe_change, find_involved_slots
+from streamscale.graph.shifts import Shift, get_owning_workers, index_workers
 from streamscale.graph.transfer import DEFAULT_LINK_BYTES_PER_S, MAX_PEER_COPY_BYTES, estimate_transfer_s
 from streamscale.protocol.worker import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
@@ -53,12 +55,17 @@ class _Remainder(NamedTuple):
 class PrefetchRounds:
     """Each round tells the new owners to load what has been committed since the previous round."""
 
-    def __init__(self, context: JobContext, current: Assignment, target: Assignment, now_s: float) -> None:
+    def __init__(
+        self, context: JobContext, current: Assignment, target: Assignment, loans: RescaleLoans | None, now_s: float
+    ) -> None:
         self.epoch = 0  # of the latest round
         self.failure = ""
         self._context = context
         self._current = current
         self._target = target
+        self._loans = loans
+        self._kept_loans = loans.get_kept_loans() if loans else {}
+        self._sources = _assign_loans(current, self._kept_loans)  # the workers that have each key group
         self._involved_slots = find_involved_slots(current, target)
         self._round_count = 0
         self._deadline_s = now_s + ROUND_TIMEOUT_S
@@ -69,7 +76,7 @@ class PrefetchRounds:
         self._round_started_at_s = now_s
         self._durations_s: list[float] = []
         self._is_last_round = False
-        self._has_copied_from_peers = False  # no round from the store may follow
+        self.has_peer_copies = False  # no round from the store may follow
 
     def get_loaded_bytes(self) -> int:
         return sum(self._loaded_bytes.values())
@@ -88,7 +95,7 @@ class PrefetchRounds:
             self._loaded_bytes[slot] = reply.loaded_bytes
             if not self._loading:
                 self._durations_s.append(now_s - self._round_started_at_s)
-                if self._round_count == 1 and not (self._has_copied_from_peers or self._is_last_round):
+                if self._round_count == 1 and not (self.has_peer_copies or self._is_last_round):
                     self._context.measurements.record_store_prefetch(self.get_loaded_bytes(), self._durations_s[0])
                 self._context.log_message(
                     f"prefetch round {self._round_count} took {self._durations_s[-1]:.2f} s; "
@@ -111,7 +118,7 @@ class PrefetchRounds:
     def _start_next_round(self, now_s: float) -> None:
         """Start a round, unless the switch can replace it or the rounds have stopped getting shorter."""
         durations_s, committed_epoch = self._durations_s, self._context.committed.epoch
-        reads = select_reads(self._context, self._target, self._current, self.epoch)
+        reads = select_reads(self._context, self._target, self._sources, self.epoch)
         total_bytes, worker_bytes, node_bytes, copy_duration_s = self._estimate_remainder(reads)
         # A worker that needs a small part of a segment reads the rest too, or spends a request on that part.
         is_request_bound = REQUEST_COST_BYTES * sum(len(each.segment_indexes) for each in reads) > total_bytes
@@ -126,10 +133,12 @@ class PrefetchRounds:
         elif len(durations_s) >= MAX_ROUND_COUNT or (len(durations_s) >= 4 and durations_s[-1] > 0.8 * durations_s[-3]):
             if durations_s[-1] > MAX_FINAL_ROUND_S:
                 self.failure = "the state changes faster than its new owners can prefetch it"
-        elif self._has_copied_from_peers or (
-            prefers_peers and worker_bytes <= MAX_PEER_COPY_BYTES and not self._involves_slow_node()
+        elif self.has_peer_copies or (
+            prefers_peers
+            and worker_bytes <= MAX_PEER_COPY_BYTES
+            and not (self._involves_slow_node() or self._moves_large_loans())
         ):
-            self._has_copied_from_peers, self._is_last_round = True, copy_duration_s <= MAX_LAST_COPY_DURATION_S
+            self.has_peer_copies, self._is_last_round = True, copy_duration_s <= MAX_LAST_COPY_DURATION_S
             peer_copy = PeerCopy(self.epoch, copy_duration_s, math.ceil(worker_bytes / COPY_PART_BYTES))
             self._start_round(committed_epoch, {}, peer_copy, now_s)
         else:
@@ -137,6 +146,10 @@ class PrefetchRounds:
 
     def _involves_slow_node(self) -> bool:
         return any(self._target.node_speeds.get(slot.node_id, 1.0) < SLOW_NODE_SPEED for slot in self._involved_slots)
+
+    def _moves_large_loans(self) -> bool:
+        """After a peer copy, the switch would have to return them."""
+        return self._loans is not None and self._loans.count_moving_loan_bytes() > MAX_RETURN_BYTES
 
     def _start_round(
         self, epoch: int, segments: dict[Slot, list[SegmentRef]], peer_copy: PeerCopy | None, now_s: float
@@ -151,6 +164,7 @@ class PrefetchRounds:
         self._loading, self._round_count, command_bytes = set(segments), self._round_count + 1, 1
         if self._round_count == 1:
             command.change = describe_change(self._current, self._target)
+            command.kept_loans = self._kept_loans
             command.addresses = context.workers.list_addresses(new_slots)
             command_bytes = len(msgspec.msgpack.encode(command))
             segments = {slot: segments.get(slot, []) for slot in self._current.get_slots() | new_slots}
@@ -185,6 +199,16 @@ class PrefetchRounds:
         ]
         duration_s = max(*worker_times_s, estimate_transfer_s(max_node_bytes))
         return _Remainder(total_bytes, max_worker_bytes, max_node_bytes, duration_s)
+
+
+def _assign_loans(assignment: Assignment, loans: Shift) -> Assignment:
+    """Return assignment with the borrowers of loans as owners."""
+    all_owners = dict(assignment.owners)
+    for group, moves in loans.items():
+        slots = assignment.placement[group]
+        subtasks = np.array([slots.index(slot) for slot in index_workers(slots)], "<u2")
+        all_owners[group] = subtasks[moves.apply_to(get_owning_workers(assignment, group))].tobytes()
+    return msgspec.structs.replace(assignment, owners=all_owners)
 
 
 def _split_by_node(segments: dict[Slot, list[SegmentRef]], command_bytes: int) -> list[dict[Slot, list[SegmentRef]]]:

@@ -107,7 +107,7 @@ class Rescale:
         self._is_required = request.is_required or not self.record.old_parallelism
         self._size_report_epoch = attempt.request_load_report() if attempt else 0
         if attempt and mode == "live":
-            attempt.shifts.prepare_rescale(target)
+            attempt.shifts.prepare_rescale(target, now_s)
         self._old_reservations = context.workers.reservations
         self._has_requested_workers = False
         self._update_record(generation=target.generation, mode=mode)
@@ -115,8 +115,9 @@ class Rescale:
         self._commit_number = context.submit_commit(now_s, rescale=self.record)
 
     def enter_phase(self, phase: RescalePhase, now_s: float) -> None:
-        self._update_record(phases=(*self.record.phases, (phase, now_s)))
-        self._context.instructions.changed_jobs.add(self._context.name)
+        if phase not in dict(self.record.phases):
+            self._update_record(phases=(*self.record.phases, (phase, now_s)))
+            self._context.instructions.changed_jobs.add(self._context.name)
 
     def describe_timeout(self, now_s: float) -> str:
         """Return an empty string unless the current phase has exceeded its timeout."""
@@ -130,6 +131,8 @@ class Rescale:
         """Request the reservations once that is possible. Return why they are refused, or an empty string."""
         context, placement = self._context, self.target.placement
         if self._has_requested_workers:
+            if self._has_workers():
+                self._advance_filling(now_s)
             return context.workers.describe_refusals() or (self.describe_disk_error() if self.is_reserved() else "")
         if not context.is_confirmed(self._commit_number):
             return ""
@@ -193,10 +196,17 @@ class Rescale:
             context.workers.retain_workers(context.attempt, self._old_reservations)
         if self._interim_generation:
             self._update_record(generation=self._interim_generation)
-            context.log_message(f"the added subtasks keep borrowing their key groups: {reason}")
+            context.log_message(f"the added subtasks have no key groups of their own yet: {reason}")
             self.complete(now_s)
         else:
             context.submit_commit(now_s, rescale=self.build_outcome(outcome, now_s, reason))
+
+    def _advance_filling(self, now_s: float) -> None:
+        """The added subtasks of an interim assignment load their state as borrowers, which counts as the prefetch."""
+        if self._attempt and (loans := self._attempt.shifts.rescale) and loans.is_filling and not self.interim:
+            self.enter_phase("prefetch", now_s)
+            loans.finish_filling_if_due(now_s)
+            self.add_moved_bytes(loans.kept_bytes)
 
     def _has_workers(self) -> bool:
         return self._has_requested_workers and not self._context.workers.unanswered_nodes

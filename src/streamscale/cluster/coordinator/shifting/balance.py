@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from streamscale.cluster.coordinator.shifting.costs import Floats
-from streamscale.graph.assignment import KeyGroupMask
-from streamscale.graph.shifts import Holders
+from streamscale.graph.assignment import KeyGroupMask, Slot
+from streamscale.graph.shifts import NO_WORKER, Holders, index_workers
 
 # Below this load a worker absorbs its fluctuations, whatever the others have.
 MIN_OVERLOAD = 0.8
@@ -31,6 +31,8 @@ _MIN_KEPT_FRACTION = 0.2
 _MAX_PARTNER_COUNT = 4  # of one worker in one shift
 # In load. A former borrower has a connection to the lender, and many of its values.
 _FORMER_BORROWER_BONUS = 0.15
+# An added subtask that keeps returning a key group must not delay its rescale for good. It prefetches that one.
+_MAX_FILL_COUNT = 3
 
 
 class GroupLoans:
@@ -46,6 +48,9 @@ class GroupLoans:
         self.state_bytes: NDArray[np.int64] = np.zeros(len(owners), np.int64)
         # A worker that must not borrow the key group, or its owner.
         self.excluded_borrowers = owners
+        # During a rescale: the owners after its switch, and whether the empty ones among them borrow their key groups.
+        self.next_owners, self.is_filling = owners, False
+        self.fill_counts = np.zeros(len(owners), np.uint8)  # how often an empty next owner has borrowed each
         self._order = owners.argsort(kind="stable")
         self._bounds = owners[self._order].searchsorted(np.arange(worker_count + 1))
         self.is_empty = np.diff(self._bounds) == 0  # by worker: it owns nothing, so it must borrow its whole share
@@ -55,12 +60,21 @@ class GroupLoans:
         self.shares: Floats = np.bincount(self.holders, self.fractions, self.worker_count).astype(np.float64)
         (self.lent_key_groups,) = (self.holders != self.owners).nonzero()
 
+    def inherit_borrowers(self, previous: "GroupLoans", old_slots: tuple[Slot, ...], slots: tuple[Slot, ...]) -> None:
+        """Remember, through a switch, which workers have a copy of each key group from an earlier loan."""
+        indexes = index_workers(slots)
+        workers = np.array([indexes.get(slot, NO_WORKER) for slot in index_workers(old_slots)], np.uint16)
+        borrowers = workers[previous.last_borrowers]
+        has_copy = (previous.last_borrowers != previous.owners) & (borrowers != NO_WORKER)
+        np.copyto(self.last_borrowers, borrowers, where=has_copy & (self.holders == self.owners))
+
     def get_own_key_groups(self, worker: int) -> NDArray[np.int64]:
         return self._order[self._bounds[worker] : self._bounds[worker + 1]]
 
-    def get_excluded_loans(self) -> KeyGroupMask:
-        excluded: KeyGroupMask = (self.holders != self.owners) & (self.holders == self.excluded_borrowers)
-        return excluded
+    def select_fill_candidates(self) -> KeyGroupMask:
+        """Return the key groups that their owner holds, and that an empty worker will own."""
+        is_available: KeyGroupMask = (self.holders == self.owners) & (self.fill_counts < _MAX_FILL_COUNT)
+        return is_available & np.isin(self.next_owners, np.flatnonzero(self.is_empty))
 
 
 @dataclass
@@ -115,11 +129,10 @@ class GroupBalancer:
         overloaded = np.flatnonzero(limits.loads > self._threshold)
         for worker in overloaded[np.argsort(-limits.loads[overloaded])].tolist():
             self._relieve_worker(worker)
-        if loans.is_empty.any():
+        if loans.is_filling:
             self._fill_empty_workers()
-        else:
-            for owner in np.unique(loans.owners[loans.lent_key_groups]).tolist():
-                self._recall_loans(owner)
+        for owner in np.unique(loans.owners[loans.lent_key_groups]).tolist():
+            self._recall_loans(owner)
         return self._holders
 
     def _relieve_worker(self, worker: int) -> None:
@@ -133,7 +146,7 @@ class GroupBalancer:
         scores = limits.worst_loads.copy()
         scores[np.unique(loans.last_borrowers[loans.get_own_key_groups(worker)])] -= _FORMER_BORROWER_BONUS
         (borrowers,) = (
-            (limits.transfer_budgets_s > 0) & (limits.worst_loads < self._max_load - _MIN_EXCESS / 2)
+            (limits.transfer_budgets_s > 0) & ~loans.is_empty & (limits.worst_loads < self._max_load - _MIN_EXCESS / 2)
         ).nonzero()
         partner_count = 0
         for borrower in borrowers[np.argsort(scores[borrowers])[: 3 * _MAX_PARTNER_COUNT]].tolist():
@@ -144,15 +157,15 @@ class GroupBalancer:
             excess, partner_count = excess - fraction, partner_count + (fraction > 0)
 
     def _fill_empty_workers(self) -> None:
-        """Each takes from the busiest others, until all have about the same load."""
-        loans, loads, group_loads = self._loans, self._limits.loads, self._costs.recent_loads
-        level = compute_level(loans, group_loads, loads, np.ones_like(loans.is_empty))
-        for worker in np.flatnonzero(loans.is_empty).tolist():
-            for lender in np.argsort(-loads * ~loans.is_empty)[:_MAX_PARTNER_COUNT].tolist():
-                room = level - self._limits.worst_loads[worker]
-                if min(room, loads[lender] - level) > level * _MIN_EXCESS:
-                    fraction = min(room / group_loads[worker], (loads[lender] - level) / group_loads[lender])
-                    self._lend_key_groups(lender, worker, fraction)
+        """Each borrows the key groups that it will own, first from the busiest owners, unless that overloads it."""
+        loans, limits = self._loans, self._limits
+        candidates = np.flatnonzero(loans.select_fill_candidates() & (self._holders == loans.owners))
+        for worker in np.unique(loans.next_owners[candidates]).tolist():
+            own = candidates[loans.next_owners[candidates] == worker]
+            lenders = np.unique(loans.owners[own])
+            for lender in lenders[np.argsort(-limits.loads[lenders])].tolist():
+                room = (self._threshold - limits.loads[worker]) / self._costs.recent_loads[worker]
+                self._move_key_groups(lender, worker, own[loans.owners[own] == lender], room)
 
     def _lend_key_groups(self, lender: int, borrower: int, max_fraction: float) -> float:
         loans, own = self._loans, self._loans.get_own_key_groups(lender)
@@ -170,7 +183,7 @@ class GroupBalancer:
         """End the owner's loans if it has room for all of them, or else as many as bring it up to the level."""
         loans, load = self._loans, self._limits.worst_loads[owner]
         own = loans.get_own_key_groups(owner)
-        lent = own[(loans.holders[own] != owner) & (self._holders[own] != owner)]
+        lent = own[(loans.holders[own] != owner) & (self._holders[own] != owner) & ~loans.is_empty[loans.holders[own]]]
         full_load = load + self._costs.worst_loads[owner] * loans.fractions[lent].sum()
         if full_load < max(MIN_OVERLOAD - _MIN_EXCESS, self._level + _MIN_EXCESS):
             room = np.inf

@@ -10,6 +10,7 @@ import numpy as np
 
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.epochs.pacing import CHECKPOINT_INTERVAL_PER_WORKER_S
+from streamscale.cluster.coordinator.rescaling.loans import RescaleLoans
 from streamscale.cluster.coordinator.shifting.balance import (
     MIN_OVERLOAD,
     GroupBalancer,
@@ -22,7 +23,15 @@ from streamscale.cluster.coordinator.shifting.costs import Floats, WorkerCosts
 from streamscale.cluster.coordinator.shifting.deferral import ShiftDeferral
 from streamscale.cluster.coordinator.workers import Recipients
 from streamscale.graph.assignment import Assignment
-from streamscale.graph.shifts import Holders, Shift, describe_moves, get_owning_workers, index_workers
+from streamscale.graph.shifts import (
+    NO_WORKER,
+    Holders,
+    Shift,
+    describe_moves,
+    get_owning_workers,
+    index_workers,
+    map_owning_workers,
+)
 from streamscale.protocol.worker import ShiftDecision
 
 # The checkpoint interval, for the second time after a shift.
@@ -42,7 +51,6 @@ _MAX_READ_WAIT_FRACTION = 0.5
 _MAX_LOAN_S = 600.0
 _EXPIRED_FRACTION_PER_SHIFT = 0.02
 _LOG_INTERVAL_S = 10.0
-_NO_WORKER = np.iinfo(np.uint16).max
 
 
 class ShiftPlanner:
@@ -52,8 +60,7 @@ class ShiftPlanner:
         self._context = context
         self._source_groups = {context.record.graph.group_names[name] for name in context.record.graph.sources}
         self._unlogged_move_count, self._log_due_s = 0, now_s
-        self._rescale_target: Assignment | None = None
-        self._rescale_epoch = 0
+        self.rescale: RescaleLoans | None = None  # until its switch
         self._shifted_at_s = -math.inf
         self._adopt_assignment(assignment, now_s)
 
@@ -68,10 +75,12 @@ class ShiftPlanner:
     def count_lent_key_groups(self) -> int:
         return sum([len(loans.lent_key_groups) for loans in self._loans.values()])
 
-    def needs_checkpoint(self, last_checkpoint_s: float, now_s: float) -> bool:
+    def needs_checkpoint(self, last_checkpoint_s: float, now_s: float, delays_rescale: bool = False) -> bool:
         """Shifts come in series, and each can follow only a checkpoint that started before its cause was known."""
         interval_s = max(_MIN_SHIFT_INTERVAL_S, CHECKPOINT_INTERVAL_PER_WORKER_S * len(self._costs.slots))
-        return last_checkpoint_s + interval_s <= now_s < self._shifted_at_s + _SHIFT_SERIES_S
+        return last_checkpoint_s + interval_s <= now_s and (
+            delays_rescale or now_s < self._shifted_at_s + _SHIFT_SERIES_S
+        )
 
     def plan_shift(
         self, epoch: int, processed_epoch: int, may_move_partitions: bool, now_s: float
@@ -80,8 +89,6 @@ class ShiftPlanner:
 
         epoch must directly follow a checkpoint.
         """
-        if targets := self._recall_excluded_loans(epoch):
-            return self._apply_holders(epoch, targets), []
         if not self._update_estimates(now_s):
             return {}, []
         groups = [
@@ -97,55 +104,60 @@ class ShiftPlanner:
     def decide_deferred_shifts(
         self, processed_epoch: int, may_shift: bool, now_s: float
     ) -> Iterator[tuple[Recipients, ShiftDecision]]:
-        """Unless may_shift, or before the recall for a rescale, all of them end without a move."""
+        """Unless may_shift, all of them end without a move."""
         if not self._deferral:
             return
-        may_shift = may_shift and self.get_prefetch_epoch() < math.inf
         for epoch, groups in self._deferral.take_due_groups(processed_epoch if may_shift else math.inf).items():
             shift = self._shift_groups(epoch, groups, now_s) if may_shift and self._update_estimates(now_s) else {}
             yield self._deferral.get_recipients(groups), ShiftDecision(self._context.attempt, epoch, groups, shift)
 
-    def prepare_rescale(self, target: Assignment) -> None:
-        """Keep each key group from the worker that will prefetch it, whose store can have only one copy."""
-        self._rescale_target, self._rescale_epoch = target, self.last_epoch
-        self._exclude_borrowers(target)
+    def prepare_rescale(self, target: Assignment, now_s: float) -> None:
+        graph = self._context.record.graph
+        groups = {graph.group_names[operator.name] for operator in graph.operators if operator.is_stateful}
+        self.rescale = RescaleLoans(self._loans, groups, self._assignment, target, self.last_epoch, now_s)
 
     def end_rescale(self) -> None:
+        """Call it when a rescale is aborted, or its final assignment is committed."""
         for loans in self._loans.values():
-            loans.excluded_borrowers = loans.owners
-        self._rescale_target, self._rescale_epoch = None, 0
+            loans.excluded_borrowers, loans.next_owners, loans.is_filling = loans.owners, loans.owners, False
+        self.rescale = None
 
     def get_prefetch_epoch(self) -> float:
-        """Return the epoch that must be committed before a prefetch may replace the copies of earlier loans."""
-        has_excluded_loans = self._rescale_target is not None and any(
-            len(each.lent_key_groups) and each.get_excluded_loans().any() for each in self._loans.values()
-        )
-        return math.inf if has_excluded_loans else self._rescale_epoch
+        return self.rescale.get_prefetch_epoch() if self.rescale else 0
 
-    def switch_assignment(self, epoch: int, target: Assignment, now_s: float) -> tuple[Shift, Shift]:
-        """Return the shift that precedes the handovers, and the loans that continue in target.
+    def switch_assignment(
+        self, epoch: int, target: Assignment, has_peer_copies: bool, now_s: float
+    ) -> tuple[Shift, Shift, Shift]:
+        """Return StartEpoch's shift, moving_loans and continued_loans.
 
-        A loan continues if its owner stays the same, and its borrower stays in the group and already owned state.
+        A loan continues if its owner stays the same, and its borrower stays in the group. If the owner changes, the
+        borrower hands over, unless the new owner has a peer copy: that lacks the borrower's earlier changes.
         """
-        returns, kept = {}, {}
+        previous, rescale, self.rescale = self._assignment, self.rescale, None
+        returns, moving_loans, continued = {}, {}, {}
         for group, loans in self._loans.items():
             if len(loans.lent_key_groups):
                 indexes = index_workers(target.placement[group])
-                slots = index_workers(self._assignment.placement[group])
-                workers = np.array([indexes.get(slot, _NO_WORKER) for slot in slots], np.uint16)
-                owners, holders = get_owning_workers(target, group), workers[loans.holders]
-                is_kept = (workers[loans.owners] == owners) & (holders != _NO_WORKER) & ~loans.is_empty[loans.holders]
-                returns[group] = np.where(is_kept, loans.holders, loans.owners)
-                kept[group] = np.where(is_kept, holders, owners)
-        shift, previous_costs = self._apply_holders(epoch, returns), self._costs
+                workers = np.array([indexes.get(slot, NO_WORKER) for slot in index_workers(previous.placement[group])])
+                owners, holders = get_owning_workers(target, group), workers.astype(np.uint16)[loans.holders]
+                is_moved = workers[loans.owners] != owners
+                is_continued = ~is_moved & (holders != NO_WORKER)
+                is_moving = is_moved & ((holders == owners) | (not has_peer_copies))
+                returns[group] = np.where(is_continued | is_moving, loans.holders, loans.owners)
+                continued[group] = np.where(is_continued, holders, owners)
+                if (moves := describe_moves(loans.owners, np.where(is_moving, loans.holders, loans.owners))).key_groups:
+                    moving_loans[group] = moves
+        shift, previous_costs, previous_loans = self._apply_holders(epoch, returns), self._costs, self._loans
         self._adopt_assignment(target, now_s)
         self._costs.inherit_averages(previous_costs)
-        continued_loans = self._apply_holders(epoch, kept)
-        if self._rescale_target and self._rescale_target.generation != target.generation:
-            self._exclude_borrowers(self._rescale_target)
-        else:
-            self.end_rescale()
-        return shift, continued_loans
+        continued_loans = self._apply_holders(epoch, continued)
+        for group, loans in self._loans.items():
+            # Until the commit, an old owner keeps the rows that it has handed over.
+            loans.excluded_borrowers = map_owning_workers(previous, group, target)
+            loans.inherit_borrowers(previous_loans[group], previous.placement[group], target.placement[group])
+        if rescale and rescale.target.generation != target.generation:
+            self.prepare_rescale(rescale.target, now_s)
+        return shift, moving_loans, continued_loans
 
     def _adopt_assignment(self, assignment: Assignment, now_s: float) -> None:
         self._assignment = assignment
@@ -155,7 +167,6 @@ class ShiftPlanner:
             group: GroupLoans(get_owning_workers(assignment, group), len(set(slots)))
             for group, slots in assignment.placement.items()
         }
-        self._has_empty_worker = any(loans.is_empty.any() for loans in self._loans.values())
         self._updated_at_s = now_s - _MIN_UPDATE_INTERVAL_S
         self._has_estimates = self._has_current_fractions = False
 
@@ -179,12 +190,6 @@ class ShiftPlanner:
         )
         self._unlogged_move_count, self._log_due_s = 0, now_s + _LOG_INTERVAL_S
 
-    def _exclude_borrowers(self, target: Assignment) -> None:
-        for group, loans in self._loans.items():
-            indexes = index_workers(self._assignment.placement[group])
-            workers = np.array([indexes.get(slot, _NO_WORKER) for slot in target.placement[group]], np.uint16)
-            loans.excluded_borrowers = workers[target.get_owners(group)]
-
     def _update_estimates(self, now_s: float) -> bool:
         """Return whether there may be anything to shift."""
         if now_s >= self._updated_at_s + _MIN_UPDATE_INTERVAL_S:
@@ -194,7 +199,7 @@ class ShiftPlanner:
         is_busy = self._costs.get_max_busy_fraction() >= MIN_OVERLOAD * (
             0.5 if self._context.pacer.is_backlogged else 1
         )
-        if not (is_busy or self._has_empty_worker or self.count_lent_key_groups()):
+        if not (is_busy or (self.rescale and self.rescale.is_filling) or self.count_lent_key_groups()):
             return False
         if not self._has_current_fractions:
             self._has_current_fractions, context = True, self._context
@@ -240,11 +245,16 @@ class ShiftPlanner:
             default_s = float(loans.state_bytes.mean()) / _DEFAULT_TRANSFER_BYTES_PER_S
             transfers_s = [costs.estimate_transfer_s(index, is_return, default_s) for is_return in (False, True)]
             group_costs = GroupCosts(recent_loads[members], worst_loads[members], *transfers_s)
-            holders = GroupBalancer(loans, group_costs, WorkerLimits(*limits)).plan_holders()
+            worker_limits = WorkerLimits(*limits)
+            if self.rescale:
+                worker_limits.free_bytes = self.rescale.limit_borrowers(group, worker_limits.free_bytes)
+            holders = GroupBalancer(loans, group_costs, worker_limits).plan_holders()
             by_slot[:, costs.member_slots[members]] = limits
             expired = loans.lent_key_groups[loans.lent_at_s[loans.lent_key_groups] < self._updated_at_s - _MAX_LOAN_S]
             expired = expired[: math.ceil(len(expired) * _EXPIRED_FRACTION_PER_SHIFT)]
             holders[expired] = loans.owners[expired]
+            if self.rescale:
+                self.rescale.adjust_holders(group, holders)
             if np.count_nonzero(holders != loans.holders):
                 targets[group] = holders
         return targets
@@ -260,19 +270,13 @@ class ShiftPlanner:
             free_bytes[slots] -= np.bincount(loans.holders[lent], loans.state_bytes[lent], loans.worker_count)
         return free_bytes
 
-    def _recall_excluded_loans(self, epoch: int) -> dict[str, Holders]:
-        if self.get_prefetch_epoch() < math.inf:
-            return {}
-        self._rescale_epoch = epoch
-        return {
-            group: np.where(each.get_excluded_loans(), each.owners, each.holders) for group, each in self._loans.items()
-        }
-
     def _apply_holders(self, epoch: int, targets: dict[str, Holders]) -> Shift:
         shift = {}
         for group, holders in targets.items():
             loans = self._loans[group]
             if (moves := describe_moves(loans.holders, holders)).key_groups:
+                if self.rescale:
+                    self.rescale.record_moves(group, epoch, holders, self._updated_at_s)
                 shift[group], loans.holders, self.last_epoch = moves, holders, max(epoch, self.last_epoch)
                 loans.lent_at_s[np.frombuffer(moves.key_groups, "<u2")] = self._updated_at_s
                 loans.update_shares()

@@ -1,0 +1,163 @@
+"""What a rescale asks of the loans until its switch. No I/O. See journal/scale-up-loans.md.
+
+First the subtasks that own nothing borrow the key groups that they will own, and download their values. They keep
+those at the switch. Any other worker returns what it must prefetch, since a store has one copy of a key group.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Container, Mapping
+
+import numpy as np
+
+from streamscale.cluster.coordinator.shifting.balance import GroupLoans
+from streamscale.cluster.coordinator.shifting.costs import Floats
+from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot
+from streamscale.graph.shifts import Holders, Shift, describe_moves, index_workers, map_owning_workers
+from streamscale.protocol.worker import LoanDownloads
+
+# A return is in the memory of both workers at once. No worker sends or receives more state than this in one shift.
+MAX_RETURN_BYTES = 64 << 20
+# Of a new subtask's state: what it may borrow ahead of its download. Its records read those values on demand.
+_UNCOPIED_FRACTION, _MIN_UNCOPIED_BYTES = 0.25, 64 << 20
+# The prefetch takes over after this long without a further loan, or without progress of a download.
+_LOAN_TIMEOUT_S, _DOWNLOAD_TIMEOUT_S = 3.0, 30.0
+
+
+class _Download:
+    """The values that one empty worker has borrowed, and not copied yet."""
+
+    def __init__(self) -> None:
+        self.reported_bytes = 0
+        self.unreported_loans: list[tuple[int, int]] = []  # (epoch, bytes)
+
+    def count_bytes(self) -> int:
+        return self.reported_bytes + sum([size_bytes for _, size_bytes in self.unreported_loans])
+
+    def is_complete(self) -> bool:
+        return not (self.reported_bytes or self.unreported_loans)
+
+
+class RescaleLoans:
+    """It sets next_owners and is_filling of each GroupLoans. last_epoch is that of the latest shift."""
+
+    def __init__(
+        self,
+        loans: Mapping[str, GroupLoans],
+        stateful_groups: Container[str],
+        current: Assignment,
+        target: Assignment,
+        last_epoch: int,
+        now_s: float,
+    ) -> None:
+        self.target = target
+        self.kept_bytes = 0
+        self._loans = {group: each for group, each in loans.items() if group in stateful_groups}
+        self._workers = {group: index_workers(current.placement[group]) for group in self._loans}
+        self._downloads = defaultdict[tuple[str, int], _Download](_Download)  # by group and worker
+        self._kept = {group: np.zeros(len(each.owners), bool) for group, each in self._loans.items()}
+        self._is_leaving = {}  # by group and worker
+        self._prefetch_epoch = last_epoch
+        self._progress_at_s = now_s
+        for group, each in loans.items():
+            each.next_owners, each.is_filling = map_owning_workers(target, group, current), bool(each.is_empty.any())
+            if group in self._loans:
+                each.fill_counts[:] = 0
+                each.excluded_borrowers, remaining = each.next_owners, set(target.placement[group])
+                self._is_leaving[group] = np.array([slot not in remaining for slot in self._workers[group]])
+        self.is_filling = any(each.is_filling for each in self._loans.values())
+
+    def get_prefetch_epoch(self) -> float:
+        """Return the epoch that must be committed before a prefetch may replace the copies of earlier loans."""
+        return math.inf if self.is_filling or self._has_due_returns() else self._prefetch_epoch
+
+    def get_kept_loans(self) -> Shift:
+        """Return the loans that need no prefetch. They stay as they are until the switch."""
+        return {
+            group: describe_moves(each.owners, np.where(self._kept[group], each.holders, each.owners))
+            for group, each in self._loans.items()
+            if self._kept[group].any()
+        }
+
+    def count_moving_loan_bytes(self) -> int:
+        """Return the most state that one worker has lent or borrowed, and that a third worker will own."""
+        max_bytes = 0
+        for group, loans in self._loans.items():
+            is_moving = (loans.holders != loans.owners) & (loans.next_owners != loans.owners) & ~self._kept[group]
+            for workers in loans.owners, loans.holders:
+                max_bytes = max(max_bytes, int(np.bincount(workers, loans.state_bytes * is_moving).max()))
+        return max_bytes
+
+    def handle_report(self, slot: Slot, report: LoanDownloads, now_s: float) -> None:
+        for group, remaining_bytes in report.remaining_bytes.items():
+            if slot in self._workers.get(group, ()):
+                download = self._downloads[group, self._workers[group][slot]]
+                previous_bytes, download.reported_bytes = download.count_bytes(), remaining_bytes
+                download.unreported_loans = [each for each in download.unreported_loans if each[0] > report.epoch]
+                self._progress_at_s = now_s if download.count_bytes() < previous_bytes else self._progress_at_s
+
+    def limit_borrowers(self, group: str, free_bytes: Floats) -> Floats:
+        """Return, by worker, how much more state it may borrow. An empty one has a reservation for its loans."""
+        if (loans := self._loans.get(group)) is None:
+            return free_bytes
+        free_bytes = np.where(self._is_leaving[group], 0.0, free_bytes)
+        for worker in np.flatnonzero(loans.is_empty).tolist() if loans.is_filling else ():
+            sizes = loans.state_bytes[loans.next_owners == worker]
+            max_bytes = max(_MIN_UNCOPIED_BYTES, _UNCOPIED_FRACTION * sizes.sum(), sizes.max(initial=0))
+            free_bytes[worker] = max_bytes - self._downloads[group, worker].count_bytes()
+        return free_bytes
+
+    def adjust_holders(self, group: str, holders: Holders) -> None:
+        """Undo the planned moves of kept loans, and add some of the returns that the prefetch waits for."""
+        if (loans := self._loans.get(group)) is None:
+            return
+        np.copyto(holders, loans.holders, where=self._kept[group])
+        used_bytes = np.zeros(loans.worker_count)
+        for key_group in np.flatnonzero(self._select_due_returns(group)).tolist():
+            workers = [loans.owners[key_group], loans.holders[key_group]]
+            if used_bytes[workers].max() < MAX_RETURN_BYTES:
+                holders[key_group] = workers[0]
+                used_bytes[workers] += loans.state_bytes[key_group]
+
+    def record_moves(self, group: str, epoch: int, holders: Holders, now_s: float) -> None:
+        """Call it before the group's loans adopt holders."""
+        if (loans := self._loans.get(group)) is None:
+            return
+        is_moved = (holders != loans.holders) & (loans.next_owners != loans.owners)
+        if (is_moved & ((holders == loans.next_owners) | (loans.holders == loans.next_owners))).any():
+            self._prefetch_epoch = max(self._prefetch_epoch, epoch)
+        is_lent = is_moved & loans.is_empty[holders]
+        loans.fill_counts[is_lent] += 1
+        for worker in np.unique(holders[is_lent]).tolist():
+            size_bytes = int(loans.state_bytes[is_lent & (holders == worker)].sum())
+            self._downloads[group, worker].unreported_loans.append((epoch, size_bytes))
+            self._progress_at_s = now_s
+
+    def finish_filling_if_due(self, now_s: float) -> None:
+        if not self.is_filling:
+            return
+        timeout_s = _DOWNLOAD_TIMEOUT_S
+        if all(download.is_complete() for download in self._downloads.values()):
+            timeout_s = _LOAN_TIMEOUT_S * any(each.select_fill_candidates().any() for each in self._loans.values())
+        if now_s < self._progress_at_s + timeout_s:
+            return
+        self.is_filling = False
+        for group, loans in self._loans.items():
+            is_complete = [self._downloads[group, worker].is_complete() for worker in range(loans.worker_count)]
+            self._kept[group] = (loans.holders == loans.next_owners) & (loans.is_empty & is_complete)[loans.holders]
+            self.kept_bytes += int(loans.state_bytes[self._kept[group]].sum())
+            loans.is_filling = False
+
+    def _has_due_returns(self) -> bool:
+        return any(
+            len(each.lent_key_groups) and self._select_due_returns(group).any() for group, each in self._loans.items()
+        )
+
+    def _select_due_returns(self, group: str) -> KeyGroupMask:
+        """A borrower that leaves hands the other key groups over to their next owners."""
+        loans = self._loans[group]
+        is_prefetched = (loans.holders == loans.next_owners) & ~self._kept[group]
+        is_prefetched &= ~(loans.is_empty[loans.holders] & loans.is_filling)
+        is_left_behind = self._is_leaving[group][loans.holders] & (loans.next_owners == loans.owners)
+        is_due: KeyGroupMask = (loans.holders != loans.owners) & (is_prefetched | is_left_behind)
+        return is_due

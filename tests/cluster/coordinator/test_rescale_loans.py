@@ -1,0 +1,80 @@
+import math
+
+import numpy as np
+
+from streamscale.cluster.coordinator.rescaling.loans import MAX_RETURN_BYTES, RescaleLoans
+from streamscale.cluster.coordinator.shifting.balance import GroupLoans
+from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.shifts import get_owning_workers
+from streamscale.protocol.worker import LoanDownloads
+
+SLOTS = tuple(Slot(f"node-{index}", 0) for index in range(3))
+KEY_GROUP_BYTES = MAX_RETURN_BYTES // 2
+
+
+def build_assignment(owners, slots=SLOTS):
+    return Assignment(1, {"count": slots}, {"count": np.repeat(owners, 8).astype("<u2").tobytes()})
+
+
+def start_rescale(current, target, holders=None):
+    loans = GroupLoans(get_owning_workers(current, "count"), len(SLOTS))
+    loans.state_bytes += KEY_GROUP_BYTES
+    loans.holders = loans.owners if holders is None else np.repeat(holders, 8).astype(np.uint16)
+    loans.update_shares()
+    return loans, RescaleLoans({"count": loans}, {"count"}, current, target, 5, 0.0)
+
+
+def apply_shift(loans, rescale, epoch, moves=(), now_s=0.0):
+    holders = loans.holders.copy()
+    holders[list(moves)] = list(dict(moves).values())
+    rescale.adjust_holders("count", holders)
+    rescale.record_moves("count", epoch, holders, now_s)
+    moved_count, loans.holders = np.count_nonzero(holders != loans.holders), holders
+    loans.update_shares()
+    return moved_count
+
+
+def test_returns_before_a_prefetch_are_spread_over_shifts():
+    loans, rescale = start_rescale(build_assignment([0, 1, 2]), build_assignment([1, 1, 2]), holders=[1, 1, 2])
+    for epoch in range(10, 14):
+        assert rescale.get_prefetch_epoch() == math.inf
+        assert apply_shift(loans, rescale, epoch) == 2
+    assert rescale.get_prefetch_epoch() == 13
+
+
+def test_borrower_that_leaves_returns_only_what_keeps_its_owner_and_borrows_no_more():
+    current, target = build_assignment([0, 0, 1, 2]), build_assignment([0, 1, 1, 1], SLOTS[:2])
+    loans, rescale = start_rescale(current, target, holders=[2, 2, 1, 2])
+    while apply_shift(loans, rescale, 10):
+        pass
+    assert loans.holders[::8].tolist() == [0, 2, 1, 2]
+    assert rescale.count_moving_loan_bytes() == 8 * KEY_GROUP_BYTES
+    assert rescale.limit_borrowers("count", np.ones(3)).tolist() == [1, 1, 0]
+
+
+def test_empty_subtask_borrows_ahead_of_its_download_and_keeps_its_loans():
+    loans, rescale = start_rescale(build_assignment([0, 0, 1]), build_assignment([0, 2, 1]))
+    for epoch, key_group in enumerate(range(8, 16, 2), start=10):
+        rescale.finish_filling_if_due(1.0)
+        assert rescale.limit_borrowers("count", np.zeros(3))[2] == 2 * KEY_GROUP_BYTES
+        apply_shift(loans, rescale, epoch, {key_group: 2, key_group + 1: 2})
+        rescale.handle_report(SLOTS[2], LoanDownloads(1, epoch - 1, {"count": 0}), 0.0)
+        rescale.finish_filling_if_due(10.0)
+        assert rescale.limit_borrowers("count", np.zeros(3))[2] == 0
+        assert rescale.get_prefetch_epoch() == math.inf
+        rescale.handle_report(SLOTS[2], LoanDownloads(1, epoch, {"count": 0}), 0.0)
+    rescale.finish_filling_if_due(0.0)
+    assert (rescale.get_prefetch_epoch(), rescale.kept_bytes) == (13, 8 * KEY_GROUP_BYTES)
+    assert rescale.get_kept_loans()["count"].apply_to(loans.owners)[::8].tolist() == [0, 2, 1]
+    assert apply_shift(loans, rescale, 20, {8: 0}) == 0
+
+
+def test_prefetch_takes_over_from_a_download_that_makes_no_progress():
+    loans, rescale = start_rescale(build_assignment([0, 0, 1]), build_assignment([0, 2, 1]))
+    apply_shift(loans, rescale, 10, {8: 2})
+    rescale.handle_report(SLOTS[2], LoanDownloads(1, 10, {"count": 100}), 1.0)
+    rescale.handle_report(SLOTS[2], LoanDownloads(1, 11, {"count": 100}), 30.0)
+    rescale.finish_filling_if_due(31.0)
+    assert not rescale.get_kept_loans()
+    assert apply_shift(loans, rescale, 12) == 1
+    assert rescale.get_prefetch_epoch() == 12
