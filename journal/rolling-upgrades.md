@@ -18,6 +18,14 @@ coordinators refuse its connections, and its readers refuse the new formats, so 
 
 All entries of a term have one format, which tells a damaged version byte from a later release. So the log changes its format by a handover of each shard to its own coordinator.
 
+## Result
+
+`benchmarks.rolling_upgrade`, measured once in each order on 2 cores: eight restarts and the change of formats took 42 to 46 s, with a confirmation delay of 10 s. The worst job was at most 1.4 s behind with
+controllers first, and 1.9 s with agents first. All 264,000 events were right. The jobs are small, and the pool had room for every drain.
+
+One promise check with 12 restarts into the second build and 3 zone faults found no wrong record among 232,000. **It did not pass:** it had 2 cores instead of 8, was late before its first fault,
+and failed on liveness and timing.
+
 ## Left open
 
 - The policy's saved state, the encodings of state values, and sinks' cursors have no entry in `versions.py` yet. A change of one must add it.
