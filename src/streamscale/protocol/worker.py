@@ -415,6 +415,7 @@ class MetricsReport(Message):
     operators: dict[str, OperatorMetrics]
     work: list[GroupWork] = []
     worker_memory_bytes: int = 0  # set by the agent: what each of the job's workers on the node should reserve
+    counters: dict[str, float] = {}  # the increments of the job's own counters since the previous report
 
 
 class Progress(Message):

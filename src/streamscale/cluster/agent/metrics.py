@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from streamscale.api.counters import add_increments
 from streamscale.autoscaler.metrics import OperatorMetrics, merge_operator_metrics
 from streamscale.protocol.worker import MetricsReport
 
@@ -13,10 +14,12 @@ class MetricsMerger:
     def __init__(self) -> None:
         self._latest: dict[int, tuple[MetricsReport, float]] = {}
         self._unsent_slot_indexes: set[int] = set()
+        self._unsent_increments: dict[str, float] = {}
 
     def add_report(self, slot_index: int, report: MetricsReport, now_s: float) -> None:
         self._latest[slot_index] = (report, now_s)
         self._unsent_slot_indexes.add(slot_index)
+        self._unsent_increments = add_increments(self._unsent_increments, report.counters)
 
     def remove_worker(self, slot_index: int) -> None:
         self._latest.pop(slot_index, None)
@@ -42,4 +45,5 @@ class MetricsMerger:
             total.work += [replace(work, host_speed=host_speed) for work in report.work]
             for name, metrics in report.operators.items():
                 merge_operator_metrics(total.operators.setdefault(name, OperatorMetrics()), metrics, now_s - received_s)
+        merged[max(merged)].counters, self._unsent_increments = self._unsent_increments, {}
         return [merged[deployment] for deployment in sorted(merged)]

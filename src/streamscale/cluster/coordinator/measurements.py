@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from streamscale.api.counters import add_increments
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics, merge_operator_metrics
 from streamscale.autoscaler.samples import subtract_counters
 from streamscale.checkpoint.manifest import SubtaskLoad
@@ -34,6 +35,7 @@ class JobMeasurements:
         self.busy_slots: dict[str, float] = {}  # by forward group, as of the latest sample_loads call
         self.last_commit_time_s = last_commit_time_s
         self.memory = WorkerMemory()
+        self.counters: dict[str, float] = {}  # replaced, never modified
         self._new_report_times_s: dict[Slot, float] = {}  # oldest first
         self.store_bytes_per_s: float | None = None  # of the latest prefetch from the checkpoint store
         self._reports: dict[Slot, tuple[float, MetricsReport]] = {}
@@ -53,6 +55,7 @@ class JobMeasurements:
 
     def add_metrics(self, slot: Slot, report: MetricsReport, now_s: float) -> None:
         self._reports[slot] = (now_s, report)
+        self.counters = add_increments(self.counters, report.counters)
         self.memory.add_measurement(slot.node_id, report.worker_memory_bytes)
         self._new_report_times_s.pop(slot, None)
         self._new_report_times_s[slot] = now_s

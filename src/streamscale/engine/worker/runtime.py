@@ -5,6 +5,7 @@ import threading
 import time
 
 from streamscale.api.context import get_context
+from streamscale.api.counters import take_increments
 from streamscale.engine.exchange.messages import Handover, LargeChunk, OperatorInput, Records, StateCopy, Transfer
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.state.lent_values import LenderError
@@ -216,7 +217,8 @@ class WorkerRuntime:
         for index in attempt.readers.keys() & attempt.plan.operators.keys() if polls_sources else ():
             attempt.readers[index].poll_end_offsets()
         metrics = attempt.meter.build_metrics(attempt.readers, environment.stores)
-        environment.emit(MetricsReport(attempt.number, generation, metrics, attempt.meter.build_work(environment.slot)))
+        work = attempt.meter.build_work(environment.slot)
+        environment.emit(MetricsReport(attempt.number, generation, metrics, work, counters=take_increments()))
         if (stall_reason := attempt.get_stall_reason()) != self._stall_reason:
             self._stall_reason = stall_reason
             environment.emit(Stalled(attempt.number, stall_reason))
