@@ -114,7 +114,4 @@ In the last 140 s over 100 jobs were late, and the fleet grew to 36 nodes for a 
 
 ## Store requests
 
-They remain far above 15% of the nodes' cost, which would be 25 PUTs a second for 16 nodes. A node writes two bundles for each tick, and a shard about three
-entries and a head: at least 96 a second for 16 nodes and 16 shards, or 57% (calculated). The 800 jobs above made 60 to 95 a second, their submission
-included. Meeting the target needs one object per node and second, and a quarter of the shards with one entry a second. The first changes the stored
-format. The second delays commits by up to 1 s, and makes a takeover longer.
+See [the store requests of a fleet](fleet-store-requests.md).

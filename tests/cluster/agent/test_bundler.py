@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -75,3 +76,34 @@ async def test_state_never_shares_a_bundle_with_output(tmp_path, state_bytes, ou
     references = [(each.event.segments[0].location, each.event.outputs[0].content) for each in events]
     assert [tuple(map(read_content, pair)) for pair in references] == contents
     assert [kind for kind in ("output", "state") for _ in store.list_objects(kind)] == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("job_count", "interval_s", "expected_delay_s"), [(20, 1.0, 0.8), (20, 3.0, 0.8), (20, 0.3, 0.25), (3, 1.0, 0.25)]
+)
+async def test_scheduled_checkpoints_of_a_fleet_wait_longer_for_their_tick(job_count, interval_s, expected_delay_s):
+    node_bundler = bundler.Bundler(mock.Mock(), mock.Mock(), mock.Mock(), lambda *_: True)
+    loop = node_bundler._loop = mock.Mock()
+    for epoch in (1, 2):
+        loop.time.return_value = 100 + epoch * interval_s
+        for index in range(job_count):
+            node_bundler.expect_checkpoint(f"job-{index}", 0, epoch)
+    node_bundler.add_event("job-0", 0, EpochDone(1, 2, pending_segments=[(SegmentInfo("count", 0, 1, b""), b"rows")]))
+    assert loop.call_at.call_args.args[0] - loop.time() == pytest.approx(expected_delay_s)
+
+
+async def test_checkpoints_that_start_at_any_time_share_bundles():
+    tasks = mock.Mock(create_task=mock.Mock(side_effect=lambda coroutine: coroutine.close()))
+    node_bundler = bundler.Bundler(mock.Mock(is_throttling=lambda: False), tasks, mock.Mock(), lambda *_: True)
+    loop, segment = mock.Mock(), (SegmentInfo("count", 0, 1, b""), b"rows")
+    node_bundler._loop = loop
+    # The intervals differ, so no start is predicted. Each of the last 20 is finished before the next begins.
+    for epoch, start_s in enumerate((100, 110, 111)):
+        tasks.create_task.reset_mock()
+        for index in range(20):
+            loop.time.return_value = start_s + index / 100
+            node_bundler.expect_checkpoint(f"job-{index}", 0, epoch)
+            node_bundler.add_event(f"job-{index}", 0, EpochDone(1, epoch, pending_segments=[segment] * (epoch == 2)))
+    assert tasks.create_task.call_count == 1
+    loop.call_at.call_args.args[1]()
+    assert tasks.create_task.call_count == 2 and not node_bundler._queued

@@ -30,6 +30,7 @@ class RunningShard:
     def __init__(self, store):
         self.acknowledged_attempts = []
         self.core = mock.MagicMock(job_names={"shard": ["job"]}, store_errors={}, records={})
+        self.core.can_delay_entry.return_value = False
         self.core.instructions.commits = defaultdict(list)
         self.core.handle_entry = lambda entry: self.acknowledged_attempts.extend(each.attempt for each in entry.commits)
         environment = ShardEnvironment("coordinator", self.core, store, mock.MagicMock(), time.time, lambda: None)
@@ -154,3 +155,17 @@ async def test_stale_record_delays_only_its_own_job(object_store, current_revisi
         assert core.jobs["stale"].context.revision == current_revision
     finally:
         task.cancel()
+
+
+async def test_commits_that_can_wait_share_an_entry(object_store):
+    async with run_shard(object_store) as shard:
+        can_delay_entry = shard.core.can_delay_entry
+        can_delay_entry.return_value = True
+        for attempt in (1, 2, 3):
+            can_delay_entry.reset_mock()
+            shard.submit_commit(attempt)
+            await asyncio.to_thread(wait_until, lambda: can_delay_entry.call_count > 1)
+        can_delay_entry.return_value = False
+        await asyncio.to_thread(wait_until, lambda: shard.acknowledged_attempts == [1, 2, 3])
+    reader = CommitReader(object_store, "shard")
+    assert (len(list(reader.read_commits())), reader.sequence) == (3, 2)

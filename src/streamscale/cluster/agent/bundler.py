@@ -13,10 +13,13 @@ from streamscale.protocol.worker import EpochDone, Stalled
 from streamscale.storage.base import ObjectStore, StoreError
 
 MAX_DELAY_S = 0.25
-# For the writes of long epochs. A tick of hundreds of them takes longer, and its last job commits no later for it.
-MAX_LONG_EPOCH_DELAY_S = 0.6
+# A tick of a node with this many jobs takes longer, and its last job commits no later if the others wait for it.
+_MIN_FLEET_JOB_COUNT = 16
+# There, a scheduled checkpoint waits until this long after its start. See journal/fleet-store-requests.md.
+_MAX_TICK_DURATION_S = 0.8
 # Checkpoints that start within this time of each other belong to the same tick, and share a bundle.
 _TICK_WIDTH_S = 0.2
+_RELAY_TIME_S = 0.02  # of one command to all workers of a job
 _MAX_BUNDLE_BYTES = 16 << 20
 _RETRY_DELAY_S = 0.25
 # So much output of one tick is stored in the manifest instead.
@@ -30,7 +33,7 @@ class _Upload(NamedTuple):
 
 
 class Bundler:
-    """Delays a write only while another worker's checkpoint of the same tick is unfinished, up to MAX_DELAY_S."""
+    """Delays a write only while another worker's checkpoint of the same tick is unfinished, and for under a second."""
 
     def __init__(
         self,
@@ -53,6 +56,8 @@ class Bundler:
         self._queued_epochs: dict[str, int] = {}  # by job: the oldest in _queued
         self._queued_bytes = 0
         self._queued_tick_s, self._flush_due_s = 0.0, math.inf
+        self._flushed_at_s = -math.inf
+        self._has_urgent_write = False  # in _queued
         self._latest_write: asyncio.Task[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
 
@@ -68,13 +73,15 @@ class Bundler:
         self._start_times_s = {key: value for key, value in self._start_times_s.items() if key[:2] != (job, slot_index)}
         self._flush_if_complete()
 
-    def add_event(self, job: str, slot_index: int, event: EpochDone, is_long_epoch: bool = False) -> None:
+    def add_event(self, job: str, slot_index: int, event: EpochDone) -> None:
         """Send event once its pending writes, if any, are stored."""
         start_s = self._start_times_s.pop((job, slot_index, event.epoch), self._loop.time())
         if event.pending_segments or event.pending_outputs:
             if not self._queued:
                 self._queued_tick_s = start_s
-            self._limit_delay(MAX_LONG_EPOCH_DELAY_S if is_long_epoch else MAX_DELAY_S)
+            can_wait = self._can_wait_for_tick(job, start_s)
+            self._has_urgent_write |= not can_wait
+            self._limit_delay(max(self._loop.time() + MAX_DELAY_S, start_s + _MAX_TICK_DURATION_S * can_wait))
             # A deep job has several checkpoints in flight, and the oldest one commits next.
             self._queued_tick_s = min(self._queued_tick_s, start_s)
             self._queued.append(_Upload(job, slot_index, event))
@@ -84,15 +91,27 @@ class Bundler:
             self._send_event(RelayedEvent(job, slot_index, event))
         self._flush_if_complete()
 
-    def _limit_delay(self, delay_s: float) -> None:
-        if (due_s := self._loop.time() + delay_s) < self._flush_due_s:
+    def _can_wait_for_tick(self, job: str, start_s: float) -> bool:
+        """The checkpoints of a recovery, a switch or a backlog follow each other more closely than scheduled ones."""
+        previous_s, latest_s = self._recent_starts_s.get(job, (0.0, 0.0))
+        is_scheduled = 0 <= start_s - latest_s < _RELAY_TIME_S and 0 < previous_s <= latest_s - _MAX_TICK_DURATION_S
+        return is_scheduled and len(self._recent_starts_s) >= _MIN_FLEET_JOB_COUNT
+
+    def _limit_delay(self, due_s: float) -> None:
+        if due_s < self._flush_due_s:
             if self._timer:
                 self._timer.cancel()
             self._timer, self._flush_due_s = self._loop.call_at(due_s, self._flush_queue), due_s
 
     def _flush_if_complete(self) -> None:
-        if self._queued and (self._queued_bytes >= _MAX_BUNDLE_BYTES or self._is_tick_complete()):
+        if self._queued_bytes >= _MAX_BUNDLE_BYTES:
             self._flush_queue()
+        elif self._queued and self._is_tick_complete():
+            # Overloaded coordinators start their checkpoints at any time, so that each would be a tick of its own.
+            if self._has_urgent_write or self._loop.time() >= self._flushed_at_s + MAX_DELAY_S:
+                self._flush_queue()
+            else:
+                self._limit_delay(self._flushed_at_s + MAX_DELAY_S)
 
     def _is_tick_complete(self) -> bool:
         # A recovery or a switch starts several checkpoints within one tick. The first must not wait for the others.
@@ -119,6 +138,7 @@ class Bundler:
             return
         self._latest_write = self._tasks.create_task(self._store_uploads(self._queued))
         self._queued, self._queued_epochs, self._queued_bytes, self._flush_due_s = [], {}, 0, math.inf
+        self._flushed_at_s, self._has_urgent_write = self._loop.time(), False
 
     async def _store_uploads(self, uploads: list[_Upload]) -> None:
         states, outputs = _list_parts(uploads, is_output=False), _list_parts(uploads, is_output=True)

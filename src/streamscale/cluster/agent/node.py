@@ -283,7 +283,7 @@ class Node:
             if isinstance(event, Failed) and event.is_persistent:
                 worker.has_failed = True
         elif self._is_running(job.name, event.attempt):
-            self._bundler.add_event(job.name, worker.slot_index, event, worker.has_long_epochs)
+            self._bundler.add_event(job.name, worker.slot_index, event)
 
     def _send_due_metrics(self, job: _Job) -> None:
         now_s = asyncio.get_running_loop().time()

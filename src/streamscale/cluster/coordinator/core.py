@@ -15,6 +15,7 @@ from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.job import JobMachine
 from streamscale.cluster.coordinator.nodes import NodeTable
 from streamscale.cluster.coordinator.states import WithAttempt
+from streamscale.cluster.coordinator.tick_batching import can_delay_entry
 from streamscale.cluster.coordinator.transitions import has_stopped
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT, NodeReport, NodeStatus, WorkersSet
@@ -181,6 +182,10 @@ class CoordinatorCore:
 
     def has_lagging_job(self, shard: str, now_s: float) -> bool:
         return any(self.jobs[name].is_lagging(now_s) for name in self.job_names[shard] if name in self.jobs)
+
+    def can_delay_entry(self, shard: str, now_s: float) -> bool:
+        commits = self.instructions.commits.get(shard)
+        return bool(commits and can_delay_entry(commits, self.jobs, self.job_names[shard], now_s))
 
     def has_rescaling_job(self, shard: str) -> bool:
         return any(self.records[name][0].rescale for name in self.job_names[shard] if name in self.jobs)

@@ -35,6 +35,11 @@ class EntryBuilder:
         self._deletions: dict[str, JobDefinition] = {}  # of jobs that have yet to stop
         self._unconfirmed_counts = Counter[str]()
 
+    @property
+    def has_content(self) -> bool:
+        """Whether anything waits for an entry besides the commits in the core's instructions."""
+        return bool(self._commits or self._changes or self._deletions)
+
     def admit_record(self, record: JobRecord) -> bool:
         """Queue a changed record ahead of every commit that acts on it. Return False if the logged one stays."""
         logged = self._definitions.get(record.name)

@@ -21,9 +21,10 @@ from streamscale.checkpoint.shard_state import SAVEPOINT_RETENTION_S
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.cluster.coordinator.core import CoordinatorCore
 from streamscale.cluster.coordinator.entry_builder import EntryBuilder
+from streamscale.cluster.coordinator.epochs.long_epochs import MAX_PERIOD_S
 from streamscale.cluster.coordinator.service.job_records import JobRecords
 from streamscale.cluster.coordinator.service.standby import Standby, needs_standby
-from streamscale.cluster.records import JobRecord
+from streamscale.cluster.records import MAX_JOBS_PER_SHARD, JobRecord
 from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.storage.hedging import RequestHedger
 
@@ -34,7 +35,9 @@ MAX_GATHER_TIME_S = 0.1
 MAX_FOLD_DELAY_S = 600.0
 _PADDING_INTERVAL_S = 0.02
 MAX_CONCURRENT_ENTRY_COUNT = 8
-_HEAD_INTERVAL_S = 0.5
+_DELAY_CHECK_INTERVAL_S = 0.04
+# A full shard's head is written as often as its small jobs commit.
+_MIN_HEAD_INTERVAL_S, _HEAD_INTERVAL_PER_JOB_S = 0.5, MAX_PERIOD_S / MAX_JOBS_PER_SHARD
 _TERM_CHECK_INTERVAL_S = 1.0
 _RETRY_DELAY_S = 0.2
 _SLOW_RETRY_DELAY_S = 2.0
@@ -171,6 +174,8 @@ class ShardRunner:
         scheduled_fold_sequence = 0
         while True:
             await self._write_slots.acquire()
+            while not builder.has_content and self._core.can_delay_entry(self._shard, self._environment.get_time_s()):
+                await asyncio.sleep(_DELAY_CHECK_INTERVAL_S)
             self.has_commits.clear()
             commits, changes = builder.take_content()
             if not (commits or changes or log.last_sequence < self._padded_sequence):
@@ -242,7 +247,8 @@ class ShardRunner:
             except StoreError:
                 self._has_new_head.set()
                 await asyncio.sleep(_SLOW_RETRY_DELAY_S)
-            await asyncio.sleep(_HEAD_INTERVAL_S)
+            job_count = min(len(self._core.job_names.get(self._shard, ())), MAX_JOBS_PER_SHARD)
+            await asyncio.sleep(max(_MIN_HEAD_INTERVAL_S, _HEAD_INTERVAL_PER_JOB_S * job_count))
 
     async def _verify_idle_term(self, log: ManifestLog) -> None:
         """Each entry verifies the term, but an idle job writes none, nor does one whose agents obey a successor."""
