@@ -52,7 +52,9 @@ cores to its busy time. Measuring the host instead would be exact, but nodes tha
 
 On a saturated node, a job with a load of 0.05 fell behind while it was neither busy nor backpressured. The policy concluded that its source waits for
 fetches, reserved over a slot for it, and added a subtask. That explains 157 of the 158 scale-ups of small and medium jobs. Nodes then showed up to 10.6 of 4 slots
-reserved, and the fleet grew to its limit.
+reserved, and the fleet grew to its limit. A job that waits for a core for longer than it is busy now gets no such finding.
+
+My first guess was the finding for subtasks that saturate early. A test of that passed without the fix, and the logged decisions then showed the load on the source operator.
 
 ## Other findings
 

@@ -51,6 +51,7 @@ class FluidJob:
     core_shares: dict = field(default_factory=dict)  # by group: the busy fraction that a subtask can reach
     max_rates: dict = field(default_factory=dict)  # external limits; waiting for them is busy time
     waiting_share: float = 1.0  # the mean busy fraction of an operator that is at its max_rate
+    core_wait_ratio: float = 0.0  # to the busy time; it is only reported
     fetch_rates: dict = field(default_factory=dict)  # per source subtask; waiting for them is idle time
     windows: dict = field(default_factory=dict)  # operator -> (window_s, result count)
     busiest_shares: dict = field(default_factory=dict)  # of a group's load; a reassignment removes it
@@ -184,6 +185,7 @@ class FluidJob:
             if name in self.windows:
                 counters.fired_count += output_count
                 counters.window_s = self.windows[name][0] * (self.graph.operators_by_name[name].kind == "window")
+            counters.core_wait_s = counters.busy_s * self.core_wait_ratio
             counters.max_busy_fraction = busiest_s / self.step_s
             if name in self.hot_key_shares:
                 counters.max_key_group_busy_fraction = work_s * self.hot_key_shares[name] / self.step_s

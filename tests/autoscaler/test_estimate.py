@@ -303,3 +303,15 @@ def test_cost_that_rises_during_two_scale_ups_causes_no_scale_down(factor, ramp_
         job.run_for(1)
     history = job.get_history("sessions")
     assert all(later >= min(earlier, 7 * factor) for earlier, later in pairwise(history)), history
+
+
+@pytest.mark.parametrize(("core_wait_ratio", "is_scaled_up"), [(0, True), (10, False)])
+def test_small_job_that_waits_for_a_core_gets_no_further_readers(core_wait_ratio, is_scaled_up):
+    job = FluidJob(
+        rates={"events": 100},
+        parallelism={"events": 1, "sessions": 1, "store": 1},
+        fetch_rates={"events": 70},
+        core_wait_ratio=core_wait_ratio,
+    ).run_for(60)
+    assert bool(job.rescales) == is_scaled_up
+    assert (job.decision.groups["events"].reserved_slots > 0.5) == is_scaled_up

@@ -27,6 +27,7 @@ class Interval(msgspec.Struct, frozen=True, gc=False):
     firing_busy_s: float = 0.0
     newly_due_count: float = 0.0  # windows and timers that became due, whether or not they have fired
     starts_generation: bool = False
+    core_wait_s: float = 0.0
 
 
 class Observation(msgspec.Struct, frozen=True):
@@ -102,4 +103,5 @@ def subtract_counters(sample: OperatorMetrics, baseline: OperatorMetrics, load_f
         (sample.firing_busy_s - baseline.firing_busy_s) * load_factor,
         max(fired_count + sample.due_count - baseline.due_count, 0),
         not baseline.subtask_count,
+        sample.core_wait_s - baseline.core_wait_s,
     )
