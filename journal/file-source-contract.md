@@ -33,6 +33,13 @@ For 71 seeds, release 0.5 ran the first 50 operations, and the new source 50 mor
 - The lease that detects a writer also saw the source's own temporary copy of an archive, which then never finished.
 - Comparing modification times exactly failed after `tar`, which rounds them.
 - An archive beside its original must not be decompressed while it grows: each listing sees a new version of it.
+- A file with one record that was renamed and renamed back was taken for a header, and read again. Only a later file with the same first line now makes a reused inode suspect.
+- Refusing a rotated file that equals an earlier one but is newer was built, and undone: `zcat app.jsonl.2.gz > app.jsonl.2` stopped the job.
+
+## Checks
+
+On a cluster, 23 schemes of logrotate, rsync, Python's handlers and symbolic links wrote 169,000 records through 20 stops, cancellations, kills and rescales. Each was read once and in order, without a warning (measured, two runs of 2 minutes).
+With 3,000 files, an epoch with a discovery takes 0.29 s of CPU in two readers, as in 0.5 (measured once).
 
 ## What remains
 

@@ -102,6 +102,19 @@ def test_successor_of_a_header_is_a_new_file(tmp_path, remove_file, header, adde
     log.assert_remaining_ids(header + added_ids)
 
 
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("name", ["events.jsonl.bak", "events.jsonl.1", "../moved.jsonl"])
+def test_file_with_one_record_that_is_renamed_back_is_no_header(tmp_path, name, interrupt):
+    (tmp_path / "input").mkdir()
+    log = start_log(tmp_path / "input", [0])
+    path = log.path.rename(log.directory / name)
+    read_all_ids(log)
+    interrupt(log)
+    path.rename(log.path)
+    log.append_ids(1)
+    log.assert_remaining_ids([1])
+
+
 @pytest.mark.parametrize("header_line_count", [-1, 1.5, "2", None, True])
 def test_invalid_header_line_count_is_refused(tmp_path, header_line_count):
     with pytest.raises(InvalidInputError, match="header_line_count"):

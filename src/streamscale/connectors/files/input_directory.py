@@ -230,8 +230,8 @@ class InputDirectory:
             return True
         with self.examine_file(listed):
             is_grown = file.is_finished and listed.entry.attributes.st_size > file.size_bytes
-            # Another generation may have reused the inode of a header.
-            if file.has_same_content(listed) and not (is_grown and listed.input_name and self._is_header(file, listed)):
+            may_be_reused = is_grown and self._shares_first_line(file) and self._is_header(file, listed)
+            if file.has_same_content(listed) and not may_be_reused:
                 listed.is_compressed = False  # Release 0.5 read an archive as text if pattern matched its name.
                 file.attach_file(listed)
                 return True
@@ -302,8 +302,8 @@ class InputDirectory:
         is_newer = proof.checksum and proof.offset and proof.modified_ns and listed.is_newer_than(proof.modified_ns)
         may_be_successor = takes_name and has_left_name and is_newer
         may_be_other_log = is_longer and file.is_selected and is_numbered_name(listed.name, proof.name)
-        shares_header = is_longer and successor and successor.partition.fingerprint == file.partition.fingerprint
-        may_be_other_file = may_be_successor or may_be_other_log or (shares_header and file.is_finished)
+        may_be_later = is_longer and file.is_finished and self._shares_first_line(file)
+        may_be_other_file = may_be_successor or may_be_other_log or may_be_later
         if may_be_other_file and self._is_header(file, listed):
             return False
         if is_combined and successor:
@@ -337,6 +337,10 @@ class InputDirectory:
             if listed.checksum not in file.proof.copy_checksums:
                 file.proof.copy_checksums.append(listed.checksum)
                 self.changed_files.add(file)
+
+    def _shares_first_line(self, file: FollowedFile) -> bool:
+        successor = self._find_successor(file)
+        return successor is not None and successor.partition.fingerprint == file.partition.fingerprint
 
     def _find_successor(self, file: FollowedFile) -> FollowedFile | None:
         files = [each for each in self.list_followed_files() if each.partition.file_name == file.partition.file_name]
