@@ -431,13 +431,6 @@ class Printed(Message):
     lines: list[tuple[float, str]]  # each with its Unix time
 
 
-class InputFileDeleted(Message):
-    """The agent must keep this file readable for the worker's successor. It is not relayed, and has no attempt."""
-
-    process_path: bytes  # of the worker's descriptor
-    inode: int
-
-
 class Stalled(Message):
     """An upload, download or publication is failing and being retried. An empty reason ends the stall."""
 
@@ -486,7 +479,6 @@ WorkerEvent = (
     | MetricsReport
     | Progress
     | Printed
-    | InputFileDeleted
     | Stalled
     | PeerUnreachable
     | EpochAbandoned
