@@ -1,9 +1,12 @@
 """The commands that call the API, against a controller with one reported job."""
 
 import json
+from datetime import datetime
 
+import msgspec
 import pytest
 
+from streamscale.autoscaler.settings import JobSettings
 from streamscale.cli.main import main
 from tests.support.cluster import start_cluster
 from tests.support.reported_jobs import build_report, send_request
@@ -33,7 +36,7 @@ def run_main(cluster, capsys, monkeypatch):
 
     def run(command, expected_status=0):
         try:
-            status = main(command.split())
+            status = main(command.split() if isinstance(command, str) else command)
         except SystemExit as error:
             status = error.code
         captured = capsys.readouterr()
@@ -87,6 +90,37 @@ def test_every_control_can_be_set_and_reset(run_main):
     assert json.loads(run_main(f"configure job --json --no-advisory --reset {' --reset '.join(names)}")) == {}
 
 
+@pytest.mark.parametrize(
+    ("start", "end", "expected_periods"),
+    [
+        ("sat18:00", "22:00", ["Sat 18:00 to Sat 22:00"]),
+        (
+            "Sunday-mon,wed 23:00",
+            "1:00",
+            ["Mon 23:00 to Tue 01:00", "Wed 23:00 to Thu 01:00", "Sun 23:00 to Mon 01:00"],
+        ),
+        ("fri 18:00", "mon 06:00", ["Fri 18:00 to Mon 06:00"]),
+        ("sat", "mon", ["Sat 00:00 to Mon 00:00"]),
+        ("tue", "00:00", ["Tue 00:00 to Wed 00:00"]),
+    ],
+)
+def test_period_with_weekdays_repeats_weekly(run_main, start, end, expected_periods):
+    output = run_main(["configure", "job", "--schedule", "events", "7", start, end, "--time-zone", "Europe/Berlin"])
+    schedules = [" ".join(line.split()) for line in output.splitlines() if line.startswith("schedule")]
+    assert schedules == [f"schedule events 7/s, {period} Europe/Berlin weekly" for period in expected_periods]
+    run_main("configure job --reset schedule")
+
+
+def test_weekly_period_keeps_its_local_time_through_daylight_saving_time(run_main):
+    command = "configure job --json --no-scale-down sat18:00 22:00 --time-zone Europe/Berlin"
+    (period,) = msgspec.json.decode(run_main(command), type=JobSettings).no_scale_down_periods
+    for monday, expected_hours in (("2030-01-07", [137, 138, 139, 140]), ("2030-07-01", [136, 137, 138, 139])):
+        start_s = datetime.fromisoformat(f"{monday}T00:30Z").timestamp()
+        times_s = [start_s + 3600 * hour for hour in range(168)]
+        assert [hour for hour, time_s in enumerate(times_s) if period.overlaps(time_s, time_s)] == expected_hours
+    run_main("configure job --reset no-scale-down")
+
+
 def test_dashboard_token_can_read_but_is_not_the_cluster_token(run_main, cluster):
     token = run_main("dashboard --token").strip()
     assert token != cluster.credentials.token
@@ -116,6 +150,10 @@ def test_dashboard_token_can_read_but_is_not_the_cluster_token(run_main, cluster
         ("configure job --bounds count=1:99999999999999999999999", "not an integer"),
         ("configure job --no-scale-down 25:00 26:00", "'25:00'"),
         ("configure job --no-scale-down 18:00 2030-05-01", "must both be"),
+        ("configure job --no-scale-down samstag18:00 22:00", "time 'samstag' must be"),
+        ("configure job --no-scale-down mon-fri18:00 sat06:00", "may have one weekday"),
+        ("configure job --no-scale-down 18:00 sat06:00", "may have one weekday"),
+        ("configure job --no-scale-down sat2030-05-04 22:00", "must both be times of day"),
         ("configure job --schedule count 1 18:00 19:00", "source 'count'"),
         ("status --controller localhost", "http://HOST:PORT"),
         ("up --min-nodes 3 --max-nodes 2", "exceeds --max-nodes"),

@@ -14,6 +14,7 @@ POLICY_NAMES: tuple[PolicyName, ...] = get_args(PolicyName)
 DEFAULT_RESCALE_MODE: Final = "live"
 DEFAULT_TARGET_UTILIZATION = 0.75  # of the static size, and of a job that has not been measured yet
 DAY_S = 86400.0
+WEEK_S = 7 * DAY_S
 _MAX_DATE_S = 2.5e11  # before the year 10000
 
 

@@ -1,16 +1,18 @@
 """The command-line form of a job's autoscaling settings."""
 
 import argparse
-from datetime import UTC, date, datetime, time
+import re
+from datetime import UTC, date, datetime, time, timedelta
 from typing import Any
 
-from streamscale.autoscaler.settings import DAY_S, POLICY_NAMES, JobSettings
+from streamscale.autoscaler.settings import DAY_S, POLICY_NAMES, WEEK_S, JobSettings
 from streamscale.cli.arguments import parse_assignment, parse_number, parse_positive_count
 from streamscale.errors import InvalidInputError
 from streamscale.time_zones import load_time_zone
 
-# Any past date serves as the first occurrence of a daily period.
+# Any past date serves as the first occurrence of a daily or weekly period.
 FIRST_DAILY_DATE = date(2000, 1, 1)
+WEEKDAY_NAMES = ("monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday")
 RESETTABLE_SETTINGS = {
     "policy": "policy",
     "target-utilization": "target_utilization",
@@ -27,7 +29,8 @@ def add_settings_arguments(parser: argparse.ArgumentParser) -> None:
     group = parser.add_argument_group(
         "autoscaling settings",
         "START and END are both times of day (18:00), which repeat daily, or both ISO 8601 date-times "
-        "(2030-05-01T18:00). They are in --time-zone unless they have an offset (18:00+02:00).",
+        "(2030-05-01T18:00). With weekdays before START ('sat 18:00', 'mon-fri 08:00'), the period repeats weekly. "
+        "Times are in --time-zone unless they have an offset (18:00+02:00).",
     )
     group.add_argument("--policy", choices=POLICY_NAMES, help=f"initially {defaults.policy}")
     group.add_argument(
@@ -77,10 +80,12 @@ def build_settings_patch(arguments: argparse.Namespace) -> dict[str, Any]:
     if arguments.bounds:
         patch["bounds"] = dict(arguments.bounds)
     if arguments.schedule:
-        patch["schedules"] = [_parse_schedule(arguments.time_zone, *values) for values in arguments.schedule]
+        patch["schedules"] = [
+            each for values in arguments.schedule for each in _parse_schedules(arguments.time_zone, *values)
+        ]
     if arguments.no_scale_down:
         patch["no_scale_down_periods"] = [
-            _parse_period(arguments.time_zone, *values) for values in arguments.no_scale_down
+            each for values in arguments.no_scale_down for each in _parse_periods(arguments.time_zone, *values)
         ]
     if arguments.time_zone is not None and not (arguments.schedule or arguments.no_scale_down):
         raise InvalidInputError("--time-zone needs --schedule or --no-scale-down in the same command")
@@ -101,11 +106,50 @@ def _parse_bounds(text: str) -> tuple[str, dict[str, int | None] | None]:
     return operator, {"min_parallelism": lower, "max_parallelism": upper} if lower or upper else None
 
 
-def _parse_schedule(time_zone: str | None, source: str, rate: str, start: str, end: str) -> dict[str, object]:
+def _parse_schedules(time_zone: str | None, source: str, rate: str, start: str, end: str) -> list[dict[str, object]]:
     try:
-        return {"source": source, "min_rate": parse_number(rate), **_parse_period(time_zone, start, end)}
+        min_rate = parse_number(rate)
     except argparse.ArgumentTypeError as error:
         raise InvalidInputError(f"--schedule: RATE {error}") from error
+    return [{"source": source, "min_rate": min_rate, **period} for period in _parse_periods(time_zone, start, end)]
+
+
+def _parse_periods(time_zone: str | None, start: str, end: str) -> list[dict[str, object]]:
+    """Return one period for each weekday of start, or a single one if it has none."""
+    (weekdays, start_time), (end_weekdays, end_time) = _split_weekdays(start), _split_weekdays(end)
+    if end_weekdays and not len(weekdays) == len(end_weekdays) == 1:
+        raise InvalidInputError(f"END {end!r} may have one weekday, and only if START {start!r} has exactly one")
+    if not weekdays:
+        return [_parse_period(time_zone, start, end)]
+    periods: list[dict[str, object]] = []
+    for weekday, end_weekday in zip(weekdays, end_weekdays or weekdays, strict=True):
+        start_s, is_time_of_day = _parse_time(start_time, time_zone, weekday)
+        end_s, is_end_time_of_day = _parse_time(end_time, time_zone, end_weekday)
+        if not (is_time_of_day and is_end_time_of_day):
+            raise InvalidInputError(f"with a weekday, START {start!r} and END {end!r} must both be times of day")
+        max_duration_s = WEEK_S if end_weekdays else DAY_S
+        duration_s = (end_s - start_s) % max_duration_s or max_duration_s
+        periods.append({"start_s": start_s, "end_s": start_s + duration_s, "repeat_s": WEEK_S, "time_zone": time_zone})
+    return periods
+
+
+def _split_weekdays(text: str) -> tuple[list[int], str]:
+    """Split text such as "mon-wed,sat 18:00" into weekdays, of which Monday is 0, and the time."""
+    if not (match := re.fullmatch(r"([a-z][a-z, -]*?) *(\d.*)?", text.strip(), re.IGNORECASE)):
+        return [], text
+    weekdays = set[int]()
+    for item in match[1].split(","):
+        first, last = map(_parse_weekday, item.split("-", 1) if "-" in item else (item, item))
+        weekdays.update((first + offset) % 7 for offset in range((last - first) % 7 + 1))
+    return sorted(weekdays), match[2] or "00:00"
+
+
+def _parse_weekday(text: str) -> int:
+    for weekday, name in enumerate(WEEKDAY_NAMES):
+        if text.strip().lower() in (name, name[:3]):
+            return weekday
+    names = ", ".join(name[:3] for name in WEEKDAY_NAMES)
+    raise InvalidInputError(f"time {text!r} must be HH:MM, an ISO 8601 date-time, or one of the weekdays {names}")
 
 
 def _parse_period(time_zone: str | None, start: str, end: str) -> dict[str, object]:
@@ -123,14 +167,13 @@ def _parse_period(time_zone: str | None, start: str, end: str) -> dict[str, obje
     return {"start_s": start_s, "end_s": end_s}
 
 
-def _parse_time(text: str, time_zone: str | None) -> tuple[float, bool]:
-    """Return the Unix time, and whether text is a time of day."""
+def _parse_time(text: str, time_zone: str | None, weekday: int = FIRST_DAILY_DATE.weekday()) -> tuple[float, bool]:
+    """Return the Unix time, and whether text is a time of day. That of a time of day is on weekday."""
+    first_date = FIRST_DAILY_DATE + timedelta(days=(weekday - FIRST_DAILY_DATE.weekday()) % 7)
     text = f"0{text}" if text[1:2] == ":" else text
     is_daily = text[2:3] == ":"
     try:
-        value = (
-            datetime.combine(FIRST_DAILY_DATE, time.fromisoformat(text)) if is_daily else datetime.fromisoformat(text)
-        )
+        value = datetime.combine(first_date, time.fromisoformat(text)) if is_daily else datetime.fromisoformat(text)
     except ValueError as error:
         raise InvalidInputError(f"time {text!r} must be HH:MM or an ISO 8601 date-time") from error
     if value.tzinfo and time_zone is not None:

@@ -9,7 +9,7 @@ from textwrap import indent
 import msgspec
 
 from streamscale.autoscaler.decision import Hold
-from streamscale.autoscaler.settings import DAY_S, JobSettings, Period
+from streamscale.autoscaler.settings import DAY_S, WEEK_S, JobSettings, Period
 from streamscale.cluster.api import HistoryEntry, JobDetail, JobStatus, get_autoscaling_mode
 from streamscale.time_zones import convert_to_local_s
 
@@ -159,8 +159,12 @@ def print_settings(settings: JobSettings) -> None:
 
 
 def _format_period(period: Period) -> str:
-    if period.repeat_s == DAY_S:
-        start_s, end_s = (convert_to_local_s(time_s, period.time_zone) for time_s in (period.start_s, period.end_s))
-        return f"{format_time(start_s, '%H:%M')} to {format_time(end_s, '%H:%M')} {period.time_zone or 'UTC'} daily"
+    if period.repeat_s in (DAY_S, WEEK_S):
+        time_format, repetition = ("%H:%M", "daily") if period.repeat_s == DAY_S else ("%a %H:%M", "weekly")
+        start, end = (
+            format_time(convert_to_local_s(time_s, period.time_zone), time_format)
+            for time_s in (period.start_s, period.end_s)
+        )
+        return f"{start} to {end} {period.time_zone or 'UTC'} {repetition}"
     repetition = f" every {period.repeat_s:g} s" if period.repeat_s else ""
     return f"{format_time(period.start_s)} to {format_time(period.end_s)} UTC{repetition}"
