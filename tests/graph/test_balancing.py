@@ -130,3 +130,14 @@ def test_hot_key_group_leaves_a_subtask_with_a_small_share():
     previous = assign_key_groups(range(3), stats)
     current = build_assignment(2, previous.placement, 64, previous, {"group": stats}, {"group": (0.2, 0.4, 0.4)})
     assert (previous.get_owners("group")[0], current.get_owners("group")[0] > 0) == (0, True)
+
+
+def test_large_key_group_leaves_a_subtask_whose_share_falls_far_below_it():
+    loads = np.array([5.0] + [1.0] * 63)
+    stats = KeyGroupStats(loads, np.zeros(64, np.int64))
+    previous = assign_key_groups(range(12), stats, assign_key_groups(range(12), stats))
+    owner = int(previous.get_owners("group")[0])
+    shares = np.where(np.arange(12) == owner, 0.3, 1.0) / 11.3
+    current = build_assignment(2, previous.placement, 64, previous, {"group": stats}, {"group": tuple(shares)})
+    totals = np.bincount(current.get_owners("group"), loads, 12)
+    assert (totals <= shares * loads.sum() + 1).all()

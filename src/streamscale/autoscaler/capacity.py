@@ -10,6 +10,7 @@ from streamscale.autoscaler.decision import Constraint, Headroom
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.external_limit import CONFIRMATION_S
 from streamscale.autoscaler.groups import GroupEstimate, Saturation
+from streamscale.autoscaler.partitions import compute_partition_skew
 from streamscale.autoscaler.samples import Observation
 
 ROUNDING_TOLERANCE = 1e-3
@@ -51,7 +52,8 @@ class GroupCapacity(msgspec.Struct, frozen=True):
             load * large.share, headroom.target_utilization
         )
         # A key group that fills a subtask counts as one subtask, since no parallelism can split it.
-        load -= max(load * estimate.hot_share - headroom.target_utilization, 0.0)
+        hot_load = min(load * estimate.hot_share, headroom.target_utilization)
+        load -= load * estimate.hot_share - hot_load
         utilization = self.predict_busy_slots(load, parallelism) / parallelism
         if parallelism == 1:
             return utilization
@@ -59,7 +61,7 @@ class GroupCapacity(msgspec.Struct, frozen=True):
         size_ratio = parallelism / max(estimate.parallelism, parallelism)
         skew = 1 + (min(estimate.skew.residual, MAX_SKEW) - 1) * size_ratio**2
         if self.partition_count:
-            skew = max(skew, math.ceil(self.partition_count / parallelism) * parallelism / self.partition_count)
+            skew = max(skew, compute_partition_skew(self.partition_count, parallelism, hot_load / (load or 1.0)))
         return max(utilization * max(skew * max_ratio, 1.0), packed_load * max_ratio * (not self.partition_count))
 
     def find_parallelism(self, load: float) -> int:

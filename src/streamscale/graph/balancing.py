@@ -25,6 +25,7 @@ _UNASSIGNED = -1
 _LOAD_PRIORITY = 30.0  # the weight of load relative to size
 _MAX_SWAP_CANDIDATE_COUNT = 48
 _MIN_HOT_OWNER_SHARE = 0.9  # of the largest share: a subtask with less is on a slow or shared worker
+_OVERSIZED_RATIO = 1.5  # of a key group's load to its owner's share
 # Each pair of an old and a new owner costs a connection and store requests. If there could be more pairs than this,
 # key groups below this fraction of a subtask move in runs from one old owner (journal/many-machines.md).
 _MAX_SCATTERED_PAIR_COUNT = 256
@@ -230,6 +231,10 @@ def _balance_group(
     for subtask, key_group in hot_owners.items():
         owners[key_group], is_shared[key_group] = subtask, False
         budget_bytes -= sizes[key_group] * (inherited[key_group] != subtask)
+    targets = targets.copy()
+    targets[list(hot_owners)] = 0.0
+    for key_group, subtask, target in _place_oversized_key_groups(inherited, targets, loads * is_shared):
+        owners[key_group], is_shared[key_group], targets[subtask] = subtask, False, target
     if is_shared.any():
         shared_indexes = np.full(subtask_count + 1, _UNASSIGNED)  # the last element maps _UNASSIGNED to itself
         shared_indexes[shared_subtasks] = np.arange(len(shared_subtasks))
@@ -265,6 +270,22 @@ def _isolate_hot_key_groups(inherited: Owners, targets: Weights, loads: Weights,
             owner = int(candidate_sizes.argmin())
         hot_owners[owner], remaining_targets[owner] = key_group, 0.0
     return hot_owners
+
+
+def _place_oversized_key_groups(inherited: Owners, targets: Weights, loads: Weights) -> list[tuple[int, int, float]]:
+    """Give each key group that exceeds its owner's small share to a subtask with the largest. No swap would do that.
+
+    Return (key group, new owner, the rest of that subtask's share).
+    """
+    shares, targets, placed = loads * (targets.sum() / (loads.sum() or 1.0)), targets.copy(), []
+    owner_targets = np.append(targets, 0.0)[inherited]
+    oversized = np.flatnonzero((shares > _OVERSIZED_RATIO * owner_targets) & (owner_targets > 0))
+    for key_group in oversized[np.argsort(-shares[oversized], kind="stable")].tolist():
+        subtask = int(targets.argmax())
+        if targets[subtask] > _OVERSIZED_RATIO * owner_targets[key_group]:
+            targets[subtask] = max(targets[subtask] - shares[key_group], LOAD_TOLERANCE * targets[subtask])
+            placed.append((key_group, subtask, float(targets[subtask])))
+    return placed
 
 
 def _sum_by_subtask(owners: Owners, weights: Weights, subtask_count: int) -> Weights:
