@@ -100,3 +100,29 @@ def test_stalled_job_requests_nodes_for_its_backlog(stall_s, min_count, max_coun
         for index in range(plan.node_request_count):
             nodes[f"n{now_s}-{index}"] = NodeView(f"n{now_s}-{index}", CAPACITY, False, now_s)
     assert min_count <= len(nodes) - 4 <= max_count
+
+
+def run_overloaded_job(ready_count, duration_s):
+    """A job needs 12 of its 16 subtasks, but has slots on only 4 nodes. Return the request count of each second."""
+    loop = ControlLoop(ClusterSettings(CAPACITY, 100, node_startup_s=60))
+    nodes = [NodeView(f"n{index}", CAPACITY, True) for index in range(ready_count)]
+    placement = {"events": tuple(Slot(f"n{index % 4}", index // 4 % 2) for index in range(16))}
+    view, request_counts = JobView("job", GRAPH, JobSettings(target_utilization=0.75), placement), []
+    for now_s in range(1, duration_s):
+        arrived_count, read_count = 1200 * now_s, 760 * now_s
+        source = OperatorMetrics(16, 16.0 * now_s, 7.6 * now_s, 0.0, read_count, read_count, arrived_count)
+        source.backlog, source.partition_count = arrived_count - read_count, 64
+        loop.update_job(view, now_s)
+        loop.evaluate_job("job", JobMetrics(now_s, 0, 0, {"events": source}, freshness_s=source.backlog / 1200), now_s)
+        plan = loop.plan_cycle(nodes, now_s)
+        assert not plan.errors
+        nodes = [node for node in nodes if node.node_id not in plan.released_node_ids]
+        nodes += [NodeView(f"n{now_s}-{index}", CAPACITY, False, now_s) for index in range(plan.node_request_count)]
+        request_counts.append(plan.node_request_count)
+    return request_counts
+
+
+def test_overloaded_job_requests_the_nodes_for_its_future_backlog_at_once():
+    request_counts = run_overloaded_job(4, 55)
+    assert sum(request_counts[:15]) >= 16
+    assert sum(request_counts[15:]) <= 4

@@ -413,12 +413,24 @@ def test_ended_shortage_does_not_deny_a_backlog_its_subtasks():
     assert len(cluster.get_slots("lagging")) == 6
 
 
-def test_reclaimed_subtasks_return_only_once_the_cluster_has_capacity_for_them():
+def test_backlog_gets_the_free_slots_back_less_and_less_often_while_another_job_grows():
+    cluster = start_cluster({"lagging": (22, 22.0), "fresh": (2, 1.8)}, max_nodes=12, min_nodes=12)
+    cluster.set_decision("lagging", 22, 22.0, steady_parallelism=2, drain_slots=20.2)
+    for count in range(3, 9):
+        cluster.set_decision("fresh", count, 0.9 * count)
+        cluster.run_cycles(10)
+        assert len(cluster.get_slots("fresh")) == count
+        cluster.run_cycles(35)
+    counts = [len(action.placement["events"]) for action in cluster.rescales if action.job == "lagging"]
+    assert 1 <= counts.count(2) <= 3  # of six growths
+
+
+def test_reclaimed_subtasks_return_as_far_as_the_cluster_has_capacity_for_them():
     cluster = start_cluster({"lagging": (6, 6.0), "fresh": (2, 1.8)}, max_nodes=4)
     cluster.set_decision("lagging", 6, 6.0, steady_parallelism=2, drain_slots=4.2)
     cluster.set_decision("fresh", 3, 2.7)
     cluster.run_cycles(200)
-    assert (len(cluster.get_slots("lagging")), len(cluster.get_slots("fresh"))) == (2, 3)
+    assert (len(cluster.get_slots("lagging")), len(cluster.get_slots("fresh")), len(cluster.rescales)) == (5, 3, 3)
     cluster.loop.settings = replace(cluster.loop.settings, max_nodes=6)
     cluster.run_cycles(2 * STARTUP_S)
     assert len(cluster.get_slots("lagging")) == 6

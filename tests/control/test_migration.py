@@ -133,3 +133,45 @@ def test_state_of_a_slow_node_goes_to_many_nodes_although_a_spare_exists(subtask
     weighted = WeightedPlacement(action.placement, action.shares)
     assert compute_peak_worker_load(weighted, demand, action.node_speeds) < 1.12
     assert node_bytes < 4e9 / 6
+
+
+def run_with_decisions(loop, nodes, subtask_counts, state_bytes):
+    """Evaluate before each cycle, with the next of subtask_counts, and commit each rescale. Return the actions."""
+    actions, job = [], loop.jobs["job"]
+    for now_s, count in enumerate(subtask_counts):
+        groups = {"source0": GroupDecision(count, count, count, 18, count, 0, int(state_bytes), 1.1)}
+        action = "hold" if count == job.parallelism["source0"] else "rescale"
+        decision = Decision(now_s, action, "scripted", groups, is_urgent=True)
+        job.autoscaler.make_decision = lambda *_, decision=decision: decision
+        loop.evaluate_job("job", None, now_s)
+        for each in loop.plan_cycle(nodes, now_s).rescales:
+            actions.append(each)
+            changes = {"placement": each.placement, "shares": each.shares, "generation": each.generation + 1}
+            loop.update_job(replace(job.view, pending_placement=None, **changes), now_s)
+    return actions
+
+
+@pytest.mark.parametrize(("later_count", "max_nodes"), [(25, 7), (48, 12), (48, 6)])
+def test_steps_continue_while_a_later_scale_up_is_small_or_waits_or_is_refused(later_count, max_nodes):
+    loop, nodes = start_loop({"source0": GroupDemand(16, 16, int(2e11))}, {"source0": list_slots(16)}, 6)
+    loop.settings = replace(loop.settings, max_nodes=max_nodes, node_startup_s=120)
+    loop.plan_cycle(nodes, 0)
+    actions = run_with_decisions(loop, nodes, [24] + [later_count] * 20, 2e11)
+    assert len(actions) > 2
+    assert {action.cause for action in actions[1:]} == {"step"}
+    assert actions[-1].shares == {}
+
+
+def test_key_groups_are_rebalanced_while_a_scale_up_waits_for_nodes():
+    loop, nodes = start_loop({"source0": GroupDemand(16, 16)}, {"source0": list_slots(16)}, 4)
+    loop.settings = replace(loop.settings, max_nodes=10, node_startup_s=120)
+    loop.plan_cycle(nodes, 0)
+    groups = {"source0": GroupDecision(24, 24, 24, 15, 24, 0, 0, 0.95)}
+    decision = Decision(0, "rescale", "scripted", groups, rebalance_groups=("source0",))
+    loop.jobs["job"].autoscaler.make_decision = lambda *_: decision
+    loop.evaluate_job("job", None, 0)
+    plan = loop.plan_cycle(nodes, 0)
+    assert [(each.rebalance_groups, each.placement) for each in plan.rescales] == [
+        (("source0",), {"source0": list_slots(16)})
+    ]
+    assert plan.node_request_count == 2

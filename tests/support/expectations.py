@@ -11,6 +11,7 @@ from streamscale.scenario.report import build_report, count_violations
 from streamscale.scenario.simulator.run import Simulation
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "scenarios"
+CAPACITY_SCENARIO_NAMES = ("hot-partition", "large-state-morning", "long-backfill", "zone-outage")
 
 
 def simulate_report(scenario):

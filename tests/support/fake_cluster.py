@@ -26,6 +26,7 @@ class FakeCluster:
         self.nodes, self.views, self.decisions, self.errors = {}, {}, {}, {}
         self.rescales, self.recorded = [], []
         self.hung_node_ids, self.aborts_rescales = set(), False
+        self.refusing_node_ids = set()
         self.is_catching_up = False
 
     def submit_job(self, name, parallelism, reserved_slots, state_bytes=0):
@@ -69,11 +70,11 @@ class FakeCluster:
                     self.nodes[node.node_id] = replace(node, is_ready=True)
             for name in self.views:
                 self.loop.evaluate_job(name, None, self.now_s)
-            self._apply_plan(self.loop.plan_cycle(list(self.nodes.values()), self.now_s))
-            # The controller also plans between evaluations.
-            self._apply_plan(self.loop.plan_cycle(list(self.nodes.values()), self.now_s + 0.5))
+            self._run_cycle(self.now_s)
+            self._run_cycle(self.now_s + 0.5)  # The controller also plans between evaluations.
 
-    def _apply_plan(self, plan):
+    def _run_cycle(self, now_s):
+        plan = self.loop.plan_cycle(list(self.nodes.values()), now_s)
         used_ids = {
             slot.node_id for name, view in self.views.items() if view.placement for slot in self.get_slots(name)
         }
@@ -83,7 +84,10 @@ class FakeCluster:
         for action in plan.starts + plan.rescales:
             assert all(self.nodes[slot.node_id].is_ready for slot in action.placement["events"])
             changes = {"placement": action.placement, "shares": action.shares, "generation": action.generation + 1}
-            self.set_view(self.views[action.job], **({} if self.aborts_rescales else changes))
+            added_slots = set(action.placement["events"]).difference(*(self.views[action.job].placement or {}).values())
+            refusing_ids = self.refusing_node_ids & {slot.node_id for slot in added_slots}
+            self.loop.record_refusal(action.job, refusing_ids, now_s + 0.25)
+            self.set_view(self.views[action.job], **({} if self.aborts_rescales or refusing_ids else changes))
         for _ in range(plan.node_request_count):
             self.nodes[f"n{self.request_count}"] = NodeView(f"n{self.request_count}", CAPACITY, False, self.now_s)
             self.request_count += 1

@@ -57,6 +57,7 @@ class JobAutoscaler:
         self._metrics: JobMetrics | None = None
         self._freshness_s = 0.0  # the last that was reported
         self._input_time_s = math.inf  # of the last sample in which the job was fresh or its sources had advanced
+        self.measured_at_s = -math.inf  # of the last sample that gave rates; a generation's first may give none
         # The last decision, if it changed nothing and no sample was added since.
         self._steady_decision: Decision | None = None
 
@@ -99,6 +100,7 @@ class JobAutoscaler:
         self._steady_decision = None
         if observation := observe_sample(config, self._observation, metrics, parallelism):
             self._observation = observation
+            self.measured_at_s = metrics.time_s if observation.intervals else self.measured_at_s
             if previous and metrics.attempt != previous.attempt:  # a pending size ignores the rollback's backlog
                 self._damping = replace(self._damping, pending={})
             estimate = update_estimate(config, self._estimate, observation, self._headroom)
@@ -172,23 +174,34 @@ class JobAutoscaler:
         """Return whether the last reported freshness or backlog exceeds the freshness target."""
         return max(self._freshness_s, self._estimate.get_lag_s()) > self._config.settings.freshness_target_s
 
-    def forecast_stall_slots(self) -> float:
-        """Return the slots that a job that reads no input will need for its backlog, or 0 if it reads input.
+    def is_stalled(self) -> bool:
+        """Return whether the job has read no input for longer than its freshness target."""
+        return (self._risk.freshness.time_s or 0.0) - self._input_time_s > self._config.settings.freshness_target_s
 
-        The job is assumed to resume at once, and to catch up with its headroom until new nodes are ready.
-        """
-        config, headroom, groups = self._config, self._headroom, self._measured_groups.values()
-        load_slots = sum([group.load_slots for group in groups])
-        stall_s = (self._risk.freshness.time_s or 0.0) - self._input_time_s
-        if stall_s <= config.settings.freshness_target_s or not load_slots or config.settings.policy == "flink-rules":
+    def forecast_backlog_s(self, slots: float) -> float:
+        """Return the slot seconds of unread input after one lead time on slots. A stalled job is assumed to resume."""
+        config, groups = self._config, self._measured_groups.values()
+        load_slots, lag_s = sum([group.load_slots for group in groups]), self._estimate.get_lag_s()
+        if self.is_stalled():
+            lag_s = max(lag_s, self._freshness_s)
+        if lag_s <= config.slack_s or config.settings.policy == "flink-rules" or self._estimate.is_warming_up():
             return 0.0
-        speedup = headroom.saturation / max([headroom.target_utilization, *(group.utilization for group in groups)])
-        lag_s = self._freshness_s - (speedup - 1) * self._estimate.get_lead_s(config)
-        ratio = forecast_drain_ratio(config, self._estimate, headroom, lag_s)
-        ratio = min(ratio, get_max_drain_ratio(load_slots, self._risk.freshness.mean_load.value))
+        missing_slots = load_slots - slots * self._headroom.saturation
+        return max(lag_s * load_slots + missing_slots * self._estimate.get_lead_s(config), 0.0)
+
+    def count_drain_slots(self, backlog_s: float) -> float:
+        """Return the slots that the job asks for with backlog_s slot seconds of unread input; 0 if it is fresh."""
+        config, headroom, groups = self._config, self._headroom, self._measured_groups
+        load_slots = sum([group.load_slots for group in groups.values()])
+        if not load_slots or (lag_s := backlog_s / load_slots) <= config.settings.freshness_target_s:
+            return 0.0
+        ratio = min(
+            forecast_drain_ratio(config, self._estimate, headroom, lag_s),
+            get_max_drain_ratio(config, self._estimate, lag_s, load_slots, self._risk.freshness.mean_load.value),
+        )
         slots = [
             min(ratio * group.load_slots / headroom.target_utilization, config.bounds[name][1])
-            for name, group in self._measured_groups.items()
+            for name, group in groups.items()
         ]
         return min(sum(slots), config.settings.slot_quota or math.inf)
 

@@ -12,6 +12,8 @@ from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.holds import MAX_RECURRENCE_COUNT, compute_budget_s
 from streamscale.autoscaler.source_risk import SourceRisk
 from streamscale.autoscaler.timing import MIN_MEASURED_S
+from streamscale.autoscaler.trend import Trend
+from streamscale.graph.transfer import estimate_transfer_s
 
 # A rescale without a costly pause leads the trend by at most this fraction of the rate.
 MAX_TREND_LEAD = 0.08
@@ -20,6 +22,7 @@ STEEP_RISE = 0.08  # of the rate, until a second scale-up could be ready
 PAUSE_WEIGHT = 5.0
 # Two rates within this factor count as one level of traffic with autocorrelated noise.
 FLUCTUATION_RATIO = 1.2
+MAX_LOADING_RATIO = 4.0  # of the rate that a job with large state is sized for during a rise, to the current one
 
 
 class SourceDemand(NamedTuple):
@@ -39,6 +42,20 @@ def get_pause_cost_s(config: JobConfig, estimate: Estimate) -> float:
 def get_request_lead_s(lead_s: float) -> float:
     """Return how early capacity is requested for load whose time is known. One node request may fail."""
     return 2 * (lead_s + MIN_MEASURED_S)
+
+
+def _get_loading_rate(config: JobConfig, estimate: Estimate, trend: Trend, headroom: Headroom) -> float:
+    """Return the rate to size for so that the added nodes load state as fast as a rise needs their capacity.
+
+    Each node adds capacity at the speed of its link, so a job with large state needs many at once.
+    """
+    slot_count, rise_s = config.environment.slots_per_node, config.environment.node_startup_s + 2 * trend.duration_s
+    absorbed_rate = trend.rate * (headroom.saturation / headroom.target_utilization - 1)
+    # A step ends before any node has started.
+    if trend.duration_s < config.timing.smoothing_s or (trend.slope - trend.slope_margin) * rise_s <= absorbed_rate:
+        return 0.0
+    node_load_s = estimate_transfer_s(estimate.subtask_state_bytes * slot_count, slot_count=slot_count)
+    return min(trend.rate + trend.slope * node_load_s, MAX_LOADING_RATIO * trend.rate)
 
 
 def forecast_demand(
@@ -64,6 +81,7 @@ def forecast_demand(
             # A recent rise that has outlasted noise may have accelerated from 0, to twice the slope of its line.
             trend = replace(trend, slope=2 * trend.slope, slope_margin=2 * trend.slope_margin)
             trend_rate = max(trend_rate, trend.predict_rate(horizon_s))
+        trend_rate = max(trend_rate, _get_loading_rate(config, estimate, source.trend, headroom))
     else:
         trend_rate = trend.rate * max(1 - step, 1 / math.sqrt(band_ratio))
 
@@ -73,13 +91,19 @@ def forecast_demand(
         trend_rate = max(trend_rate, peak_rate / math.sqrt(band_ratio))
 
     def get_pattern_rate(until_s: float, budget_ratio: float = 1.0) -> float:
-        rate = source.pattern.predict_peak(until_s / timing.day_s)
-        if rate <= FLUCTUATION_RATIO * trend.rate:
-            return 0.0
-        # A rise on one day can be an incident. One at the same time on two days is no coincidence.
-        budget_s = compute_budget_s(lead_s, 1 if len(source.pattern.past_days) == 1 else MAX_RECURRENCE_COUNT)
+        pattern, until_days = source.pattern, until_s / timing.day_s
         hold_s = get_request_lead_s(lead_s) + timing.day_s / BINS_PER_DAY
-        return rate if (rate - trend.rate) * hold_s <= risk.mean_rate.value * budget_s * budget_ratio else 0.0
+        # A rise on one day can be an incident. One at the same time on two days or in two weeks is no coincidence.
+        predictions = (
+            (pattern.predict_peak(until_days), 1 if len(pattern.past_days) == 1 else MAX_RECURRENCE_COUNT),
+            (pattern.predict_weekly_peak(until_days), MAX_RECURRENCE_COUNT),
+        )
+        expected_rate = 0.0
+        for rate, recurrence_count in predictions:
+            if rate > max(FLUCTUATION_RATIO * trend.rate, expected_rate):
+                budget = risk.mean_rate.value * compute_budget_s(lead_s, recurrence_count) * budget_ratio
+                expected_rate = rate if (rate - trend.rate) * hold_s <= budget else expected_rate
+        return expected_rate
 
     def get_scheduled_rate(until_s: float) -> float:
         schedules = config.settings.schedules

@@ -1,5 +1,6 @@
 """Plans how fast a backlog is drained. See journal/backlog-drain.md."""
 
+import math
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -8,21 +9,28 @@ from streamscale.autoscaler.capacity import GroupCapacity
 from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
 from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.estimate import Estimate
+from streamscale.autoscaler.freshness_history import FreshnessHistory
+from streamscale.autoscaler.holds import compute_budget_s
 from streamscale.autoscaler.loads import GroupLoads, compute_loads
 from streamscale.autoscaler.samples import Observation
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 
 # A drain is planned to last at least this many pauses of a rescale, and otherwise at most this many times the slack.
 DRAIN_FACTOR = 10.0
+# One that has to wait for nodes lasts this multiple of a rescale or of the slack, if that is less.
+DRAIN_RESCALE_RATIO = 3.0
 # For that, a group gets at most this multiple of its steady size, or of two subtasks. Load above the job's mean can end
-# before its nodes have started, so its multiple is lower by 1.
+# before its nodes have started, so its multiple is lower by 1. A backfill gets more: see get_max_drain_ratio.
 MAX_DRAIN_RATIO = 3.0
+# It costs 45% more than the optimum. In return, a job must be six lead times behind to exceed MAX_DRAIN_RATIO.
+BACKFILL_SHARE = 0.4
 
 
 class Drain(NamedTuple):
     loads: GroupLoads  # in addition to those of the arrivals
     required_share: float  # of loads; a job that cannot process it is worth a rescale
     saturation: float  # the utilization that the job reaches meanwhile
+    max_ratio: float = MAX_DRAIN_RATIO  # of a group's size to its steady size
 
 
 def plan_drain(
@@ -31,9 +39,9 @@ def plan_drain(
     observation: Observation,
     capacities: dict[str, GroupCapacity],
     loads: GroupLoads,
-    mean_load: float,
+    history: FreshnessHistory,
 ) -> Drain | None:
-    """Return None if there is no backlog, or no permitted size can drain it. mean_load is the whole job's."""
+    """Return None if there is no backlog, or no permitted size can drain it."""
     lag_s, headroom = estimate.get_lag_s(), next(iter(capacities.values())).headroom
     if lag_s <= config.slack_s:
         return None
@@ -42,7 +50,9 @@ def plan_drain(
         return Drain(dict.fromkeys(loads, 0.0), 0.0, headroom.saturation)
     if any(capacity.estimate.detector.limit for capacity in capacities.values()):
         return None
-    planned_s = _get_planned_drain_s(config, estimate)
+    # After half a start-up, the cluster has requested the nodes for forecast_drain_ratio, so they are paid for.
+    backlog_age_s = observation.time_s - history.stall.start_time_s if history.stall else 0.0
+    planned_s = _get_planned_drain_s(config, estimate, has_nodes=backlog_age_s > estimate.get_lead_s(config) / 2)
     planned_s = max(planned_s, *[cost.known_warm_up.get_drain_s() for cost in estimate.operators.values()])
     planned_s = drain_s = max(planned_s, DRAIN_FACTOR * estimate.get_rescale_cost(config)[1])
     unread_share = 1 - STEADY_LAG_S / lag_s
@@ -52,7 +62,7 @@ def plan_drain(
         name: max(load - loads[name], 0.0) * planned_s
         for name, load in compute_loads(config.graph, replace(estimate, fetch_waits={}), rates).items()
     }
-    ratio = get_max_drain_ratio(sum(loads.values()), mean_load)
+    ratio = get_max_drain_ratio(config, estimate, lag_s, sum(loads.values()), history.mean_load.value)
     for name, capacity in capacities.items():
         max_load = min(capacity.get_max_load(), ratio * max(loads[name] / headroom.target_utilization, 2))
         spare_load = max_load / max(max_load * capacity.estimate.hot_share, 1.0) - loads[name]
@@ -64,23 +74,35 @@ def plan_drain(
     saturation, measured = headroom.saturation, estimate.backlog_busy_fraction
     if required_share and measured.duration_s >= MIN_MEASURED_S:
         saturation = min(max(measured.value, headroom.target_utilization), saturation)
-    return Drain({name: each_s / drain_s for name, each_s in work_s.items()}, required_share, saturation)
+    drain_loads = {name: each_s / drain_s for name, each_s in work_s.items()}
+    return Drain(drain_loads, required_share, saturation, max(ratio, MAX_DRAIN_RATIO))
 
 
-def get_max_drain_ratio(load: float, mean_load: float) -> float:
-    return MAX_DRAIN_RATIO - max(1 - mean_load / max(load, 1.0), 0.0)
+def get_max_drain_ratio(config: JobConfig, estimate: Estimate, lag_s: float, load: float, mean_load: float) -> float:
+    """Return the largest multiple of its steady size that a job gets for a backlog of lag_s.
+
+    A multiple of r idles for about r lead times, and leaves the job late for lag_s / r. The sum of their prices is
+    lowest at a square root, of which a backfill gets BACKFILL_SHARE.
+    """
+    mean_share = min(mean_load / max(load, 1.0), 1.0)
+    idle_s = max(estimate.get_lead_s(config) + config.slack_s, config.timing.smoothing_s)
+    backfill_ratio = BACKFILL_SHARE * math.sqrt(compute_budget_s(lag_s) * mean_share / idle_s)
+    return max(MAX_DRAIN_RATIO - 1 + mean_share, backfill_ratio)
 
 
 def forecast_drain_ratio(config: JobConfig, estimate: Estimate, headroom: Headroom, lag_s: float) -> float:
     """Return the multiple of its steady slots with which a job would clear a backlog of lag_s as planned."""
     late_s = lag_s - config.settings.freshness_target_s
-    ratio = (1 + late_s / _get_planned_drain_s(config, estimate)) * headroom.target_utilization / headroom.saturation
+    planned_s = _get_planned_drain_s(config, estimate, has_nodes=True)
+    ratio = (1 + late_s / planned_s) * headroom.target_utilization / headroom.saturation
     return max(ratio, 1.0)
 
 
-def _get_planned_drain_s(config: JobConfig, estimate: Estimate) -> float:
-    """Added capacity idles for about one lead time, so a shorter drain would cost more than it gains."""
-    return min(estimate.get_lead_s(config) + config.slack_s, DRAIN_FACTOR * config.slack_s)
+def _get_planned_drain_s(config: JobConfig, estimate: Estimate, has_nodes: bool) -> float:
+    """Added capacity idles for about one lead time, so a longer drain would save less than it costs."""
+    lead_s, slack_s = estimate.get_lead_s(config), config.slack_s
+    planned_s, rescale_s = min(lead_s + slack_s, DRAIN_FACTOR * slack_s), lead_s - config.environment.node_startup_s
+    return min(planned_s, DRAIN_RESCALE_RATIO * max(rescale_s, slack_s)) if has_nodes else planned_s
 
 
 def _compute_late_share(config: JobConfig, estimate: Estimate, observation: Observation) -> float:

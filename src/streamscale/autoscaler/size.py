@@ -70,7 +70,7 @@ def size_job(
         )
     )
     burst_loads = _compute_burst_loads(config, estimate, observation, target, now_s)
-    drain = plan_drain(config, estimate, observation, capacities, current, risk.freshness.mean_load.value)
+    drain = plan_drain(config, estimate, observation, capacities, current, risk.freshness)
     demand_constraint = max(demands.items(), key=lambda item: item[1].planned - rates[item[0]])[1].constraint
     groups, lead_s = {}, estimate.get_lead_s(config)
     for name, capacity in capacities.items():
@@ -95,7 +95,7 @@ def size_job(
             drain_load = max((arrival_load + drain.loads[name]) * target / drain.saturation - planned_load, 0.0)
             late_load = current[name] + drain.required_share * drain.loads[name]
             required_load = max(required_load, late_load * headroom.max_utilization / drain.saturation)
-            max_count = int(MAX_DRAIN_RATIO * max(capacity.find_unsaturated_parallelism(planned_load), 2))
+            max_count = int(drain.max_ratio * max(capacity.find_unsaturated_parallelism(planned_load), 2))
             count = max(min(capacity.find_parallelism(planned_load + drain_load), max_count), steady_count)
             constraint = "backlog" if count > steady_count else constraint
         if capacity.upper_constraint == "external_limit" and capacity.estimate.detector.bottleneck_s > 0:

@@ -1,6 +1,7 @@
 """The capacity that jobs claim beyond their placements. A claim outlasts the cycles in which a job has no move."""
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from streamscale.autoscaler.decision import Decision
@@ -9,6 +10,7 @@ from streamscale.autoscaler.holds import compute_budget_s
 from streamscale.control.cycle import Cycle
 from streamscale.control.job import ManagedJob
 from streamscale.control.node_requests import RequestLimiter
+from streamscale.graph.transfer import MAX_BUSY_FRACTION
 
 MIN_CLAIM_S = 2.0  # about two evaluations of a job
 
@@ -28,6 +30,8 @@ class Claims:
         # The sums over all claims, beyond the placements and pending moves of the last cycle.
         self.missing_slots = 0.0  # nodes are requested for these
         self.usable_slots = 0.0  # empty nodes are kept for these; at least missing_slots
+        # By job whose nodes are starting: the slots for the backlog that those will leave. More would start too late.
+        self.drain_limits: dict[str, float] = {}
         self.late_jobs: set[str] = set()
         self._claims: dict[str, _Claim] = {}
 
@@ -48,6 +52,8 @@ class Claims:
         now_s, self.missing_slots, self.usable_slots = cycle.now_s, 0.0, 0.0
         # A job that does not use its claim, as when it keeps failing, holds no node for longer than this.
         timeout_s = max(compute_budget_s(cycle.settings.node_startup_s), MIN_CLAIM_S)
+        drain_slots = _forecast_drain_slots(cycle, self.late_jobs | cycle.pending.keys())
+        self.drain_limits = {name: slots for name, slots in drain_slots.items() if _has_starting_nodes(cycle, name)}
         for name in sorted(self._claims.keys() | cycle.pending.keys() | self.late_jobs):
             job, claim = cycle.jobs[name], self._claims.setdefault(name, _Claim(now_s))
             is_deciding = job.view.is_running and not job.view.pending_placement and not job.lacks_metrics
@@ -61,8 +67,8 @@ class Claims:
                 continue
             held_slots = _sum_held_slots(cycle, name)
             missing_slots = usable_slots = 0.0
-            if is_late and job.is_automatic and job.decision and not job.decision.is_limited:
-                required_slots = max(claim.required_slots, job.autoscaler.forecast_stall_slots())
+            if (is_late or drain_slots.get(name)) and job.decision and _can_use_slots(job):
+                required_slots = max(claim.required_slots, drain_slots.get(name, 0.0))
                 missing_slots = min(required_slots, limiter.get_slot_limit(job, cycle.settings, now_s)) - held_slots
                 usable_slots = _count_usable_slots(job, job.decision) - held_slots
             self.missing_slots += max(0.0, missing_slots)
@@ -85,6 +91,48 @@ class Claims:
             claim.awaited_at_s = cycle.now_s
         if name in cycle.underprovisioned_jobs:
             claim.renewed_at_s = cycle.now_s
+
+
+def _can_use_slots(job: ManagedJob) -> bool:
+    return job.is_automatic and job.decision is not None and not job.decision.is_limited
+
+
+def _has_starting_nodes(cycle: Cycle, name: str) -> bool:
+    nodes = map(cycle.ledger.nodes.get, cycle.ledger.get_footprints(name))
+    return any(node and not (node.is_ready or node.is_hypothetical) for node in nodes)
+
+
+def _forecast_drain_slots(cycle: Cycle, names: Collection[str]) -> dict[str, float]:
+    """Return the slots that each job needs for the backlog that it will have when a node requested now is ready.
+
+    The free slots of ready nodes, and the nodes that have been requested earlier, reduce the backlogs until then.
+    A stalled job may not be able to use them.
+    """
+    jobs = [job for name in sorted(names) if _can_use_slots(job := cycle.jobs[name])]
+    backlogs_s = {job: job.autoscaler.forecast_backlog_s(_sum_ready_slots(cycle, job.view.name)) for job in jobs}
+    if not (total_s := sum(backlogs_s.values())):
+        return {job.view.name: 0.0 for job in jobs}
+    startup_s, supply_s = cycle.settings.node_startup_s, 0.0
+    for node in cycle.ledger.nodes.values():
+        if not node.is_ready:
+            supply_s += node.capacity.slot_count * min(cycle.now_s - node.requested_at_s, startup_s)
+        elif node.accepts_subtasks:
+            supply_s += max(0.0, node.available_slots) * node.speed * startup_s
+    share = max(0.0, 1 - supply_s * MAX_BUSY_FRACTION / total_s)
+    return {
+        job.view.name: job.autoscaler.count_drain_slots(each_s if job.autoscaler.is_stalled() else share * each_s)
+        for job, each_s in backlogs_s.items()
+    }
+
+
+def _sum_ready_slots(cycle: Cycle, name: str) -> float:
+    """Return the part of the ready nodes that the job can use until its pending move."""
+    ready_slots = 0.0
+    for node_id, footprint in cycle.ledger.get_footprints(name).items():
+        node, slots = cycle.ledger.nodes.get(node_id), footprint.final_slots + footprint.waiting_slots
+        if node and node.is_ready and slots:
+            ready_slots += slots * min(1.0, node.capacity.slot_count / node.occupied_slots) * node.speed
+    return ready_slots
 
 
 def _sum_held_slots(cycle: Cycle, name: str) -> float:

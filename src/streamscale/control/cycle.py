@@ -109,14 +109,20 @@ class Cycle:
         """Call it before another kind of move is planned, so that a surge of the earlier kinds does not starve it."""
         self._max_search_cost_s = max(self._max_search_cost_s, self.ledger.search_cost_s + _MIN_PHASE_COST_S)
 
+    def list_awaited_slots(self, job: ManagedJob) -> list[tuple[float, int]]:
+        """Return (the time until it is due, its slots) for each starting node of job's pending move, earliest first."""
+        nodes = map(self.ledger.nodes.__getitem__, self.pending[job.view.name].steps[-1].layout.node_ids)
+        # A node that is overdue is expected to take as long again.
+        return sorted(
+            (abs(node.requested_at_s + self.settings.node_startup_s - self.now_s), node.capacity.slot_count)
+            for node in nodes
+            if not node.is_ready
+        )
+
     def get_interim_horizon_s(self, job: ManagedJob) -> float:
         """Return for how long a move on the ready nodes would serve job until its new nodes are due."""
-        nodes = map(self.ledger.nodes.__getitem__, self.pending[job.view.name].steps[-1].layout.node_ids)
-        requested_at_s = max([node.requested_at_s for node in nodes if not node.is_ready], default=None)
-        if requested_at_s is None:
-            return 0.0
-        # A node that is overdue is expected to take as long again.
-        return max(0.0, abs(requested_at_s + self.settings.node_startup_s - self.now_s) - RESCALE_OVERHEAD_S)
+        wait_s, _ = max(self.list_awaited_slots(job), default=(0.0, 0))
+        return max(0.0, wait_s - RESCALE_OVERHEAD_S)
 
     def get_max_interim_duration_s(self, job: ManagedJob) -> float:
         """An interim move delays the pending one if it takes longer than estimated, so it gets a margin."""

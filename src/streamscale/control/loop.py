@@ -1,7 +1,7 @@
 """The control loop: views of jobs and nodes go in, a plan comes out. It reads no clock and does no I/O."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 
@@ -17,6 +17,7 @@ from streamscale.control.node_speeds import NodeSpeeds
 from streamscale.control.overloads import OverloadObserver
 from streamscale.control.pending_moves import PendingMoves
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
+from streamscale.control.refusals import RefusingNodes
 from streamscale.control.resizing import Resizer, get_queue_position, has_catch_up_subtasks, needs_resizing
 from streamscale.control.shortages import Shortages
 from streamscale.control.transfers import TransferringNodes
@@ -37,11 +38,13 @@ class ControlLoop:
         # Callers may read a job's decision and use its autoscaler (explain_decision, export_state).
         self.jobs: dict[str, ManagedJob] = {}
         self._node_capacity = settings.node_capacity  # that the jobs' environments were built with
+        self._max_nodes = settings.max_nodes  # of the last cycle
         self._ledger = Ledger()
         self._surplus = SurplusObserver()
         self._resizer = Resizer()
         self._pending_moves = PendingMoves()
         self._overloads = OverloadObserver(self._ledger)
+        self._refusing_nodes = RefusingNodes(self._ledger)
         self.node_speeds = NodeSpeeds()
         self._transfers = TransferringNodes()
         self._slow_nodes = SlowNodeObserver()
@@ -96,6 +99,11 @@ class ControlLoop:
                 self._changed_jobs.add(view.name)
             if needs_resizing(job):
                 self._resizing_jobs.add(view.name)
+
+    def record_refusal(self, name: str, node_ids: Collection[str], now_s: float) -> None:
+        """Report that node_ids refused the job's move. Call it before update_job reports the end of that move."""
+        if (job := self.jobs.get(name)) and self._refusing_nodes.record_refusal(job, node_ids, now_s):
+            job.withdraw_move()
 
     def remove_job(self, name: str) -> None:
         """Forget a job whose workers have stopped."""
@@ -227,10 +235,15 @@ class ControlLoop:
         for node_id in absent_ids:
             self._jobs_on_unknown_nodes.update(ledger.nodes[node_id].footprints)
             ledger.remove_node(node_id)
+        self._refusing_nodes.update_ledger(now_s)
         self._terminating_node_ids = {view.node_id for view in nodes if view.is_terminating}
         self.node_speeds.update_nodes(
             ledger.nodes, (key for key, node in ledger.nodes.items() if node.footprints), now_s
         )
+        if self.settings.max_nodes > self._max_nodes:  # as when an agent joins a pool
+            self._resizer.end_back_offs()
+            self._overloads.end_back_offs()
+        self._max_nodes = self.settings.max_nodes
         if self.settings.node_capacity != self._node_capacity:
             self._node_capacity = self.settings.node_capacity
             self._changed_jobs.update(self.jobs)
@@ -267,9 +280,8 @@ class ControlLoop:
             for job in jobs:
                 with isolate_errors(job.view.name, cycle.errors):
                     allow_catch_up = shortages <= {job.view.name}
-                    is_selected = (
-                        allow_catch_up and has_catch_up_subtasks(job) and not job.needs_growth
-                    ) == is_catching_up
+                    is_for_backlog = has_catch_up_subtasks(job) and not (job.needs_growth or job.later_steps)
+                    is_selected = (allow_catch_up and is_for_backlog) == is_catching_up
                     if is_selected and (refusal := self._resizer.plan_resize(cycle, job, allow_catch_up)):
                         refusals[job.view.name] = refusal
 

@@ -28,15 +28,22 @@ class RequestLimiter:
     def __init__(self) -> None:
         self._growths: dict[str, _Growth] = {}  # by job name
 
-    def count_postponed_nodes(self, jobs: Mapping[str, ManagedJob], settings: ClusterSettings, now_s: float) -> int:
-        """Return how many of the nodes that urgent scale-ups need are not requested yet. Call it in every cycle."""
+    def count_postponed_nodes(
+        self, jobs: Mapping[str, ManagedJob], drain_limits: Mapping[str, float], settings: ClusterSettings, now_s: float
+    ) -> int:
+        """Return how many of the nodes that urgent scale-ups need are not requested yet. Call it in every cycle.
+
+        drain_limits has the slots beyond which a job's backlog gets no nodes.
+        """
         slots_per_node = settings.node_capacity.slot_count
         growths, postponed_slots = {}, 0.0
         for name, job in jobs.items():
             if job.is_urgent and job.decision:
                 growths[name] = self._get_growth(job, settings, now_s)
                 needed_slots = sum(job.decision.get_parallelism().values())
-                postponed_slots += max(0.0, needed_slots - self.get_slot_limit(job, settings, now_s))
+                steady_slots = sum([group.steady_parallelism for group in job.decision.groups.values()])
+                limit = max(steady_slots, drain_limits.get(name, math.inf))
+                postponed_slots += max(0.0, needed_slots - min(limit, self.get_slot_limit(job, settings, now_s)))
             elif name in self._growths and job.view.pending_placement:
                 growths[name] = self._growths[name]
         self._growths = growths

@@ -8,6 +8,7 @@ from streamscale.control.evictions import MAX_REPLACED_NODE_FRACTION
 from streamscale.control.horizons import Horizons
 from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import reconcile_moves
+from streamscale.control.shortages import get_steady_fraction
 from streamscale.scheduler.demand import compute_peak_worker_load
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
@@ -81,7 +82,10 @@ class OverloadObserver:
                 horizon_s = self._node_horizons.observe_condition(node.node_id, severity, cycle.now_s)
                 if horizon_s and not cycle.postpone_search() and not _relieve_node(cycle, node, jobs, horizon_s):
                     self._node_horizons.back_off(node.node_id)
-                    if load > strictest.saturation_limit and cycle.is_full:
+                    steady_slots = [
+                        node.footprints[job.view.name].final_slots * get_steady_fraction(job) for job in jobs
+                    ]
+                    if sum(steady_slots) / node.capacity.slot_count > strictest.saturation_limit and cycle.is_full:
                         cycle.underprovisioned_jobs.add(strictest.view.name)
         self._node_horizons.remove_ended_conditions(cycle.now_s)
 
@@ -106,7 +110,7 @@ class OverloadObserver:
         remaining_load = compute_peak_worker_load(
             placed.steps[-1] if placed else job.current, job.demand, self._ledger.speeds
         )
-        if remaining_load > job.saturation_limit and cycle.is_full:
+        if remaining_load * get_steady_fraction(job) > job.saturation_limit and cycle.is_full:
             cycle.underprovisioned_jobs.add(name)
 
     def _list_slow_nodes(self, job: ManagedJob) -> list[str]:

@@ -82,7 +82,9 @@ class Provisioner:
 
         names = [*self._urgent_jobs, *self._request_limiter.list_growing_jobs()]
         growing_jobs = {name: cycle.jobs[name] for name in names if name in cycle.jobs}
-        postponed_count = self._request_limiter.count_postponed_nodes(growing_jobs, settings, now_s)
+        postponed_count = self._request_limiter.count_postponed_nodes(
+            growing_jobs, self.claims.drain_limits, settings, now_s
+        )
         claimed_count = round((self.claims.missing_slots - free_slots) / node_slots)
         request_count += max(new_node_count - postponed_count, 0) + max(claimed_count, 0)
         request_count = min(request_count, max(0, settings.max_nodes - len(nodes)))

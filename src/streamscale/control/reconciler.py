@@ -16,7 +16,7 @@ from streamscale.scheduler.steps import MAX_STEP_S, divide_long_steps, plan_step
 # A placement is expected to last as long as the previous one, or its cause, has lasted, within these bounds.
 LIFETIME_RANGE_S = (30.0, 1800.0)
 # A scale-up by this factor is applied even if it exceeds Move.max_duration_s: the job needs the nodes that are ready.
-_MIN_LARGE_GROWTH = 1.1
+MIN_LARGE_GROWTH = 1.1
 
 
 def reconcile_moves(
@@ -109,14 +109,16 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
         # Each step of a scale-up delays the policy's next decision.
         if is_urgent and (move.cause != "policy" or objective.estimate_move_s(current, best.weighted) > MAX_STEP_S):
             steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count, move.max_duration_s)
-        if compute_peak_worker_load(current, job.demand, ledger.speeds) > job.overload_limit:
+        # The load can rise further during a long scale-up, so the policy must be able to enlarge it.
+        is_scale_up = move.cause == "policy" and job.needs_growth and not is_urgent
+        if is_scale_up or compute_peak_worker_load(current, job.demand, ledger.speeds) > job.overload_limit:
             # The job may have caught up by the later steps, so they are not sized for saturated workers.
             steps = divide_long_steps(objective._replace(is_late=False), current, steps, job.view.graph.key_group_count)
     duration_s, growth = (
         objective.estimate_move_s(current, steps[0]),
         get_total_slots(move.demand) / max(get_total_slots(job.demand), 1.0),
     )
-    if duration_s > move.max_duration_s and growth < _MIN_LARGE_GROWTH:
+    if duration_s > move.max_duration_s and growth < MIN_LARGE_GROWTH:
         return None
     cycle.add_move(PlacedMove(move, steps), must_wait)
     if is_required:

@@ -1,6 +1,7 @@
 """Turns submissions, manual rescales and policy decisions into placements, or into moves that wait for nodes."""
 
 import bisect
+import itertools
 import math
 from collections import Counter
 from weakref import WeakKeyDictionary
@@ -12,10 +13,11 @@ from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.control.cycle import Cycle, Move, PlacedMove
 from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
 from streamscale.control.job import ManagedJob
-from streamscale.control.reconciler import has_placement, reconcile_moves
+from streamscale.control.reconciler import MIN_LARGE_GROWTH, has_placement, reconcile_moves
 from streamscale.graph.fitting import iterate_bottleneck_first
 from streamscale.scheduler.demand import GroupDemand, get_total_slots
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
+from streamscale.scheduler.steps import MAX_STEP_S
 
 _PARTIAL_MOVE_PRECISION = 0.01  # of the job's subtasks
 
@@ -49,17 +51,25 @@ class Resizer:
     def end_back_off(self, job: ManagedJob) -> None:
         self._refusals.pop(job, None)
 
+    def end_back_offs(self) -> None:
+        self._refusals.clear()
+
     def plan_resize(self, cycle: Cycle, job: ManagedJob, allow_catch_up: bool) -> RefusalReason | None:
         """Add the change that job needs to cycle. Return the reason if some of it cannot be applied."""
+        refusal = self._plan_requested_move(cycle, job, allow_catch_up)
+        if job.later_steps and job.view.name not in cycle.accepted and _may_continue_steps(cycle, job):
+            _plan_next_step(cycle, job)
+        return refusal
+
+    def _plan_requested_move(self, cycle: Cycle, job: ManagedJob, allow_catch_up: bool) -> RefusalReason | None:
         if job.view.name in cycle.pending:  # since an earlier cycle
             return self._refusals[job][0] if job in self._refusals else None
         if not job.view.placement:
             _plan_start(cycle, job)
             return None
-        if not job.can_rescale(cycle.now_s):
+        if not job.can_rescale(cycle.now_s) or (move := _get_requested_move(job, allow_catch_up)) is None:
             return None
-        if (move := _get_requested_move(job, allow_catch_up)) is None:
-            _plan_next_step(cycle, job)
+        if job.later_steps and move.cause == "policy" and job.needs_growth and not _is_large_growth(move):
             return None
         refusal, since_s, retry_at_s = self._refusals.get(job, (None, cycle.now_s, cycle.now_s))
         is_backing_off = move.cause == "policy" and cycle.now_s < retry_at_s
@@ -86,22 +96,57 @@ def _plan_start(cycle: Cycle, job: ManagedJob) -> None:
         cycle.remaining_start_count -= 1
 
 
+def _may_continue_steps(cycle: Cycle, job: ManagedJob) -> bool:
+    """The policy decides between two steps, on recent rates, since it can decide nothing during one."""
+    awaits_rates = MAX_STEP_S < cycle.now_s - job.autoscaler.measured_at_s < 3 * MAX_STEP_S and not job.lacks_metrics
+    awaits_decision = not job.is_decision_current and job.decision is not None and job.decision.time_s > job.moved_at_s
+    return not (awaits_rates or awaits_decision) and job.can_rescale(cycle.now_s)
+
+
 def _plan_next_step(cycle: Cycle, job: ManagedJob) -> None:
     """Continue a move in steps, unless one of its nodes has failed since."""
-    if job.later_steps and cycle.is_ready(job.current):
+    if cycle.is_ready(job.current):
         reason = "New subtasks take over more of their share of the state."
         cycle.add_move(PlacedMove(Move(job, "step", reason, job.get_planned_demand()), job.later_steps))
 
 
 def _plan_interim_move(cycle: Cycle, move: Move) -> None:
-    """While an urgent scale-up waits for nodes, accept the part that fits the ready ones if it helps the bottleneck."""
-    job, current = move.job, move.job.parallelism
-    if move.cause == "policy" and job.is_urgent and job.view.name in cycle.pending and cycle.get_interim_horizon_s(job):
-        bottleneck = min(current, key=lambda name: current[name] / move.demand[name].parallelism)
+    """While a scale-up waits for nodes, apply the part that fits the ready ones if it is urgent, or its rebalance."""
+    job, current, name = move.job, move.job.parallelism, move.job.view.name
+    if move.cause != "policy" or name not in cycle.pending or not cycle.get_interim_horizon_s(job):
+        return
+    if job.is_urgent:
+        bottleneck = min(current, key=lambda group: current[group] / move.demand[group].parallelism)
         partial = _find_partial_move(cycle, msgspec.structs.replace(move, max_load=1.0), may_wait=False)
         if partial and partial.demand[bottleneck].parallelism > current[bottleneck]:
-            max_duration_s = cycle.get_max_interim_duration_s(job)
-            reconcile_moves(cycle, [msgspec.structs.replace(partial, max_duration_s=max_duration_s)], may_wait=False)
+            partial = msgspec.structs.replace(partial, max_duration_s=cycle.get_max_interim_duration_s(job))
+            if reconcile_moves(cycle, [partial], may_wait=False) and _delays_larger_move(cycle, job):
+                cycle.remove_last_move(name)
+    if move.rebalance_groups and name not in cycle.accepted and not job.later_steps and cycle.is_ready(job.current):
+        reason = f"One subtask of {move.rebalance_groups[0]} is overloaded while others are not."
+        rebalance = Move(job, "policy", reason, job.demand, rebalance_groups=move.rebalance_groups)
+        cycle.add_move(PlacedMove(rebalance, [job.current]))
+
+
+def _is_large_growth(move: Move) -> bool:
+    subtask_count = sum([group.parallelism for group in move.demand.values()])
+    return subtask_count >= MIN_LARGE_GROWTH * sum(move.job.parallelism.values())
+
+
+def _delays_larger_move(cycle: Cycle, job: ManagedJob) -> bool:
+    """Return whether the job's accepted move is small, and delays an earlier move's steps or nodes that add more."""
+    move, steps = cycle.accepted[job.view.name]
+    held_slots, slots = get_total_slots(job.demand), get_total_slots(move.demand)
+    if _is_large_growth(move):
+        return False
+    objective = job.build_objective(move.demand, cycle.ledger.speeds)
+    duration_s = sum(itertools.starmap(objective.estimate_move_s, itertools.pairwise([job.current, *steps])))
+    later_slots = 0
+    for wait_s, slot_count in cycle.list_awaited_slots(job):
+        later_slots += slot_count
+        if later_slots * (duration_s - wait_s) > max(slots - held_slots, 1.0) * wait_s:
+            return True
+    return bool(job.later_steps)
 
 
 def _plan_partial_move(cycle: Cycle, move: Move) -> RefusalReason:

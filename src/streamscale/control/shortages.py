@@ -1,17 +1,28 @@
 """Remembers the jobs that recently lacked capacity to stay fresh, since other jobs' backlogs must leave it to them."""
 
+import math
 from collections.abc import Sequence
 
 from streamscale.control.cycle import Cycle
 from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
 from streamscale.control.job import ManagedJob
 
+_MIN_HOLD_S = 10.0  # for the moves that the freed slots allow
+
+
+def get_steady_fraction(job: ManagedJob) -> float:
+    """Return the part of the job's reservations that is not for a backlog. Only that part can be short."""
+    groups = job.decision.groups.values() if job.decision else ()
+    return 1 - sum([group.drain_slots for group in groups]) / (sum([group.reserved_slots for group in groups]) or 1.0)
+
 
 class Shortages:
-    """One counts for the reversal window. Otherwise a backlog would gain and lose subtasks as another job grows."""
+    """Shortages are expected to recur for as long as they have. So a backlog does not follow each growth of a job."""
 
     def __init__(self) -> None:
         self._times_s: dict[str, float] = {}  # by job: when it was last underprovisioned
+        # Of the series of shortages that are less than a reversal window apart.
+        self._first_time_s = self._last_time_s = -math.inf
 
     def get_job_names(self) -> set[str]:
         return set(self._times_s)
@@ -21,11 +32,15 @@ class Shortages:
 
     def add_cycle(self, cycle: Cycle, resizing_jobs: Sequence[ManagedJob]) -> None:
         """Call it after all moves of cycle have been planned."""
-        times_s = self._times_s | dict.fromkeys(cycle.underprovisioned_jobs, cycle.now_s)
-        max_age_s = cycle.settings.policy_timing.reversal_window_s
+        now_s, window_s = cycle.now_s, cycle.settings.policy_timing.reversal_window_s
+        if cycle.underprovisioned_jobs:
+            self._first_time_s = self._first_time_s if 0 <= now_s - self._last_time_s < window_s else now_s
+            self._last_time_s = now_s
+        times_s = self._times_s | dict.fromkeys(cycle.underprovisioned_jobs, now_s)
+        max_age_s = min(max(self._last_time_s - self._first_time_s, _MIN_HOLD_S), window_s) if times_s else 0.0
         if times_s and _has_unused_capacity(cycle, resizing_jobs):
             max_age_s = min(max_age_s, MAX_RETRY_INTERVAL_S)  # a lasting shortage is found again within this time
-        self._times_s = {name: time_s for name, time_s in times_s.items() if cycle.now_s - time_s < max_age_s}
+        self._times_s = {name: time_s for name, time_s in times_s.items() if now_s - time_s < max_age_s}
 
 
 def _has_unused_capacity(cycle: Cycle, resizing_jobs: Sequence[ManagedJob]) -> bool:

@@ -342,10 +342,10 @@ class _Search:
     def _get_free_resources(self, node: LedgerNode) -> NodeResources:
         resident = self._resident.get(node.node_id) or Footprint()
         worker_bytes = get_worker_memory_bytes(self._demand)
+        free_memory_bytes = (node.count_free_workers(worker_bytes) - resident.worker_count) * worker_bytes
+        free_bytes = node.free_bytes - resident.state_bytes
+        if node.is_refusing:
+            free_memory_bytes, free_bytes = min(free_memory_bytes, 0), min(free_bytes, 0)
         return NodeResources(
-            node.capacity.slot_count,
-            node.available_slots,
-            (node.count_free_workers(worker_bytes) - resident.worker_count) * worker_bytes,
-            node.free_bytes - resident.state_bytes,
-            self._get_speed(node),
+            node.capacity.slot_count, node.available_slots, free_memory_bytes, free_bytes, self._get_speed(node)
         )

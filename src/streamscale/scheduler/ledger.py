@@ -31,6 +31,7 @@ class LedgerNode:
     sequence_number: int
     is_ready: bool = True
     is_cordoned: bool = False  # every subtask must leave it
+    is_refusing: bool = False  # it takes no further worker or state, whatever its footprints leave free
     speed: float = 1.0
     requested_at_s: float = 0.0
     is_hypothetical: bool = False  # not requested yet
@@ -47,7 +48,7 @@ class LedgerNode:
 
     @property
     def accepts_subtasks(self) -> bool:
-        return not self.is_cordoned and not self.is_slow
+        return not (self.is_cordoned or self.is_slow or self.is_refusing)
 
     @property
     def free_slots(self) -> float:
@@ -127,6 +128,10 @@ class Ledger:
         if (node.capacity, node.is_ready, node.is_cordoned) != (capacity, is_ready, is_cordoned):
             node.capacity, node.is_ready, node.is_cordoned = capacity, is_ready, is_cordoned
             self._changed_node_ids.add(node.node_id)
+
+    def set_refusing(self, node: LedgerNode, is_refusing: bool) -> None:
+        node.is_refusing = is_refusing
+        self._changed_node_ids.add(node.node_id)
 
     def set_speeds(self, speeds: Mapping[str, float]) -> set[str]:
         """Replace speeds, which must name known nodes. Return the jobs whose footprints are out of date."""

@@ -80,7 +80,9 @@ class Objective(NamedTuple):
         worker_bytes = transfer.exchanged_bytes if is_peer_copy else transfer.received_bytes
         busy_fractions = np.zeros(len(worker_bytes))
         loads = compute_worker_loads(current, self.demand, self.speeds)
-        busy_fractions[: len(loads)] = np.maximum(loads * self.utilization, MAX_BUSY_FRACTION * self.is_late)
+        # A late job's workers are saturated, except those that have only a small part of their share yet.
+        is_saturated = self.is_late & (loads >= loads.max() / 2)
+        busy_fractions[: len(loads)] = np.maximum(loads * self.utilization, MAX_BUSY_FRACTION * is_saturated)
         # Only a worker that is busier than all those with more state can take the longest.
         order = (-worker_bytes).argsort()
         busiest = np.maximum.accumulate(busy_fractions[order])

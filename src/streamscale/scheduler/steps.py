@@ -6,7 +6,12 @@ import math
 import numpy as np
 
 from streamscale.graph.assignment import get_slot_shares
-from streamscale.scheduler.demand import WeightedPlacement, compute_peak_worker_load, divide_among_subtasks
+from streamscale.scheduler.demand import (
+    WeightedPlacement,
+    compute_peak_worker_load,
+    compute_worker_loads,
+    divide_among_subtasks,
+)
 from streamscale.scheduler.job_model import SMALL_STATE_BYTES
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S, Objective, Transfer
 from streamscale.scheduler.shares import LOAD_TOLERANCE
@@ -105,7 +110,9 @@ def _reduce_new_shares(
     objective: Objective, current: WeightedPlacement, target: WeightedPlacement, fraction: float, key_group_count: int
 ) -> WeightedPlacement:
     """Return target with fraction of the share of each new worker that gets state, but at least two key groups."""
-    shares, running_slots = dict(target.shares), current.layout.worker_indexes
+    shares, loads = dict(target.shares), compute_worker_loads(current, objective.demand, objective.speeds)
+    # A worker that an earlier step has given a part of its share is still mostly idle.
+    running_slots = {slot for slot, index in current.layout.worker_indexes.items() if loads[index] >= loads.max() / 2}
     for name, slots in target.placement.items():
         if not (objective.demand[name].state_bytes and objective.demand[name].is_divisible):
             continue
@@ -114,7 +121,8 @@ def _reduce_new_shares(
         is_idle, is_kept = np.array([slot not in running_slots for slot in new]), held > 0
         if not is_kept.any():
             continue
-        step = np.where(is_kept, held, np.minimum(final, np.maximum(final * fraction * is_idle, 2 / key_group_count)))
+        step = held + np.maximum(final - held, 0.0) * fraction * is_idle
+        step = np.where(is_kept, step, np.minimum(final, np.maximum(step, 2 / key_group_count)))
         surplus, excess = np.maximum(held - final, 0.0), step.sum() - 1
         if excess > 0 and surplus.any():
             step -= surplus * excess / surplus.sum()

@@ -14,7 +14,12 @@ from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.job_changes import satisfies_bounds
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
-from streamscale.cluster.controller.request_outcomes import list_open_requests, resolve_request, restore_unsaved_entries
+from streamscale.cluster.controller.request_outcomes import (
+    list_open_requests,
+    list_refusing_nodes,
+    resolve_request,
+    restore_unsaved_entries,
+)
 from streamscale.cluster.controller.tracked_job import TrackedJob
 from streamscale.cluster.decision_history import describe_decision, describe_outcome, describe_request
 from streamscale.cluster.metadata.base import MAX_VALUE_BYTES
@@ -218,6 +223,8 @@ class AutoscalingDriver:
             self._archive.add_entry(job.name, entry := describe_outcome(rescale, previous))
             if previous is None and rescale.request_number > 1:
                 self._tasks.create_task(restore_unsaved_entries(self._archive, self._store, job.record, entry.time_s))
+            if job.request and job.request.rescale_id == rescale.rescale_id:
+                self.loop.record_refusal(job.name, list_refusing_nodes(rescale), now_s)
             if rescale.old_parallelism and (previous is None or previous.duration_s is None):
                 self.outcome_counts[entry.outcome] += 1
                 if entry.outcome == "committed" and job.name in self.loop.jobs:

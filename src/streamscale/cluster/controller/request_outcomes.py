@@ -1,6 +1,7 @@
 """Finds the outcome of a rescale request that ended without a summary that reports it. The manifest log decides."""
 
 import asyncio
+import re
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -21,6 +22,11 @@ from streamscale.storage.base import ObjectStore, StoreError
 logger = structlog.get_logger()
 # A new leader can have thousands of open requests. Reading their logs at once would starve its event loop of the GIL.
 _executor = ThreadPoolExecutor(1, "request-outcomes")
+
+
+def list_refusing_nodes(rescale: RescaleRecord) -> list[str]:
+    """Return the IDs of the nodes that a refused rescale could not use. Each reason names its node as "node ID"."""
+    return re.findall(r"\bnode (\S+)", rescale.failure) if rescale.outcome == "refused" else []
 
 
 def list_open_requests(archive: Archive, job: str) -> list[HistoryEntry]:

@@ -181,7 +181,8 @@ class TrackedJob:
         self._request_cleared_at_s = min(self._request_cleared_at_s, now_s)
         is_summary_current = self._summary_received_at_s >= self._request_cleared_at_s + OUTCOME_TIMEOUT_S
         ended = self.summary.last_rescale
-        is_summary_current |= bool(ended and ended.rescale_id == request.rescale_id and ended.outcome == "aborted")
+        if ended and ended.rescale_id == request.rescale_id:
+            is_summary_current |= ended.outcome in ("aborted", "refused")
         if self.summary.generation == request.expected_generation and not is_summary_current:
             return None
         self.request = None
