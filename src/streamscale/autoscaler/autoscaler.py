@@ -174,6 +174,17 @@ class JobAutoscaler:
         """Return whether the last reported freshness or backlog exceeds the freshness target."""
         return max(self._freshness_s, self._estimate.get_lag_s()) > self._config.settings.freshness_target_s
 
+    def can_forecast_backlog(self) -> bool:
+        """Return False while the costs may include cache misses or waits for an external system."""
+        config, estimate = self._config, self._estimate
+        return not (
+            config.settings.policy == "flink-rules"
+            or estimate.is_warming_up()
+            or any(group.detector.limit or group.detector.is_comparing for group in estimate.groups.values())
+            or any(cost.is_overestimated(config.timing.smoothing_s) for cost in estimate.operators.values())
+            or any(group.load_slots > group.steady_parallelism for group in self._measured_groups.values())
+        )
+
     def is_stalled(self) -> bool:
         """Return whether the job has read no input for longer than its freshness target."""
         return (self._risk.freshness.time_s or 0.0) - self._input_time_s > self._config.settings.freshness_target_s
@@ -184,7 +195,7 @@ class JobAutoscaler:
         load_slots, lag_s = sum([group.load_slots for group in groups]), self._estimate.get_lag_s()
         if self.is_stalled():
             lag_s = max(lag_s, self._freshness_s)
-        if lag_s <= config.slack_s or config.settings.policy == "flink-rules" or self._estimate.is_warming_up():
+        if lag_s <= config.slack_s:
             return 0.0
         missing_slots = load_slots - slots * self._headroom.saturation
         return max(lag_s * load_slots + missing_slots * self._estimate.get_lead_s(config), 0.0)

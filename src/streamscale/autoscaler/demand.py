@@ -77,6 +77,8 @@ def forecast_demand(
         horizon_s = get_request_lead_s(lead_s)
         trend_rate = max(led_rate, trend.predict_rate(horizon_s) / band_ratio)
         is_steep = 0 < 2 * trend.slope_margin < trend.slope and growth * horizon_s > STEEP_RISE
+        # With nodes that start slowly, this costs node time and avoids no lateness (journal/detector-ablations.md).
+        is_steep &= config.environment.node_startup_s <= config.slack_s
         if is_steep and horizon_s <= trend.duration_s <= min(2 * horizon_s, timing.trend_s / 2):
             # A recent rise that has outlasted noise may have accelerated from 0, to twice the slope of its line.
             trend = replace(trend, slope=2 * trend.slope, slope_margin=2 * trend.slope_margin)

@@ -108,7 +108,8 @@ def _forecast_drain_slots(cycle: Cycle, names: Collection[str]) -> dict[str, flo
     The free slots of ready nodes, and the nodes that have been requested earlier, reduce the backlogs until then.
     A stalled job may not be able to use them.
     """
-    jobs = [job for name in sorted(names) if _can_use_slots(job := cycle.jobs[name])]
+    jobs = [cycle.jobs[name] for name in sorted(names)]
+    jobs = [job for job in jobs if _can_use_slots(job) and job.autoscaler.can_forecast_backlog()]
     backlogs_s = {job: job.autoscaler.forecast_backlog_s(_sum_ready_slots(cycle, job.view.name)) for job in jobs}
     if not (total_s := sum(backlogs_s.values())):
         return {job.view.name: 0.0 for job in jobs}
