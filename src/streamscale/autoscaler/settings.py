@@ -11,6 +11,8 @@ from streamscale.time_zones import convert_to_local_s, load_time_zone
 
 PolicyName = Literal["default", "static", "whole-job", "flink-rules"]
 POLICY_NAMES: tuple[PolicyName, ...] = get_args(PolicyName)
+Priority = Literal["high", "normal", "low"]
+PRIORITIES: tuple[Priority, ...] = get_args(Priority)
 DEFAULT_RESCALE_MODE: Final = "live"
 DEFAULT_TARGET_UTILIZATION = 0.75  # of the static size, and of a job that has not been measured yet
 DAY_S = 86400.0
@@ -107,6 +109,7 @@ class JobSettings(_Settings, frozen=True):
     freshness_target_s: float = 5.0
     bounds: dict[str, Bounds] = {}  # by operator name
     slot_quota: float | None = None  # limits the sum of GroupDecision.reserved_slots
+    priority: Priority = "normal"  # decides who gets the slots of a full cluster, or of a team's quota
     schedules: tuple[Schedule, ...] = ()
     no_scale_down_periods: tuple[Period, ...] = ()
     paused: bool = False  # only a change of bounds or a manual rescale changes the parallelism

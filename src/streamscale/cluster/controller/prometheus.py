@@ -68,6 +68,12 @@ async def render_metrics(leader: Leader | None, caller: Caller = CLUSTER_CALLER)
     async for job in iterate_in_time_slices(active):
         for operator, size_bytes in job.state_bytes.items():
             families.append(f'{name}{{job_name="{job.name}",operator="{operator}"}} {size_bytes}\n')
+    name = "streamscale_job_counter_total"
+    families.append(f"# HELP {name} A counter of the job's own code.\n# TYPE {name} counter\n")
+    async for job in iterate_in_time_slices(active):
+        tracked = leader.table.jobs.get(job.name) if leader else None
+        for counter, value in tracked.counters.items() if tracked else ():
+            families.append(f'{name}{{job_name="{job.name}",counter="{counter}"}} {value}\n')
     return generate_latest(_Snapshot(metrics)) + "".join(families).encode()
 
 

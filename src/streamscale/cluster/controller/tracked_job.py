@@ -95,6 +95,11 @@ class TrackedJob:
         return self._summary_received_at_s
 
     @property
+    def counters(self) -> dict[str, float]:
+        """As of the last evaluation, so that a scrape decodes no summary."""
+        return self._summary.counters if self._summary else {}
+
+    @property
     def placement(self) -> Placement:
         return self._summary.placement if self._summary else {}
 
