@@ -67,6 +67,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A restore that does not grow with the job](restore-spread.md)
 - [Restoring on suspicion](early-restore.md)
 - [Planned exits repeat no work](planned-exits.md)
+- [One lost node, with per-record functions](lost-node.md)
+- [Zones](zones.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Stalled disks, flapping nodes and a store in a brownout](gray-failures.md)
 - [The object store](object-store.md)
 - [Packing subtasks onto nodes](packing.md)
