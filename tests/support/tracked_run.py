@@ -6,6 +6,7 @@ import msgspec
 
 from streamscale.checkpoint.shard_state import CommittedJob
 from streamscale.cluster.coordinator.epochs.acknowledgements import EpochTracker
+from streamscale.cluster.coordinator.epochs.table_loading import LOADED_INDEX
 from streamscale.graph.shifts import describe_moves, get_owning_workers
 from streamscale.protocol.worker import EpochAbandoned, EpochDone
 
@@ -16,6 +17,7 @@ class TrackedRun:
     def __init__(self, harness, record_limits):
         self._record_limits, self.time_s = record_limits, 0.0
         self.harness, self.random, self.cuts = harness, harness.random, []
+        self._table_states = {}
         self._start_attempt()
 
     def run_until_watermark(self, watermark):
@@ -59,6 +61,7 @@ class TrackedRun:
         watermarks = self._tracker.watermarks.plan_epoch(
             lambda _: self.random.choice(firing_limits), 0.0, running_count
         )
+        fields["paused_sources"] = self._tracker.tables.get_paused_sources()
         start = self.harness.start_epoch(
             watermarks=watermarks, record_limit=self.random.choice(self._record_limits), **fields
         )
@@ -73,6 +76,8 @@ class TrackedRun:
         assert not harness.get_events(EpochAbandoned)
         self.harness.commit_epochs(self.harness.epoch)
         self.cuts += [cut for draft in self._drafts for cut in draft.cuts]
+        for draft in self._drafts:
+            self._table_states |= {name: each for name, each in draft.partition_states.items() if LOADED_INDEX in each}
         self.harness.events.clear()
         self._drafts.clear()
 
@@ -111,7 +116,9 @@ class TrackedRun:
 
     def _start_attempt(self):
         watermarks = self.cuts[-1].watermarks if self.cuts else {}
-        committed = CommittedJob(epoch=self.harness.committed_epoch, watermarks=watermarks)
+        committed = CommittedJob(
+            epoch=self.harness.committed_epoch, watermarks=watermarks, partition_states=self._table_states
+        )
         self._tracker, self._drafts = EpochTracker(self.harness.graph, committed, 0.0), []
 
     def _collect_reports(self):

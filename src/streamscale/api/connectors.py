@@ -75,6 +75,8 @@ class Source(ABC):
     key_selector: object = None
     # True if the input ends once all partitions are read to their end offsets. A job of such sources finishes.
     is_bounded: bool = False
+    # Job.table sets it. The source then returns the record None, under its key, for each deletion.
+    emits_tombstones: bool = False
     # True makes the engine call handle_commit.
     follows_commits: bool = False
 

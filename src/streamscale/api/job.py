@@ -3,13 +3,15 @@
 import operator as standard_operator
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
+from functools import partial
 from numbers import Integral
 from typing import Any, NamedTuple, TypedDict, Unpack, get_args
 
+from msgspec import structs
 from numpy.typing import DTypeLike
 
 from streamscale.api.connectors import Sink, Source
-from streamscale.api.time_options import convert_duration, create_window
+from streamscale.api.time_options import convert_duration, convert_interval, create_window
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.engine.operators.asynchronous import (
     DEFAULT_CONCURRENCY,
@@ -21,17 +23,20 @@ from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.batch_expiry import ExpiringBatchOperator
 from streamscale.engine.operators.batch_state import BatchState, build_schema
 from streamscale.engine.operators.combining import CombineOperator, MergingWindowOperator
+from streamscale.engine.operators.joins import JoinOperator, JoinType
 from streamscale.engine.operators.key_states import RecordFunction, State, StateType, TimerFunction
 from streamscale.engine.operators.keyed import BatchKeyedOperator, RecordKeyedOperator, TimerOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.stateless import BatchMapOperator, RecordMapOperator, ResultKind
 from streamscale.engine.operators.step import ErrorPolicy
+from streamscale.engine.operators.tables import DEFAULT_HISTORY_S, LookupOperator, TableOperator, select_table_keys
 from streamscale.engine.operators.time_sort import TimeSortOperator, WaitingRecords, hold_record, release_records
 from streamscale.engine.operators.window import AddBatchFunction, BatchWindowOperator, ResultBatchFunction
 from streamscale.engine.operators.window_functions import Window, WindowFunctions
 from streamscale.errors import InvalidInputError
 from streamscale.graph.spec import (
     COMBINE_SUFFIX,
+    TABLE_SUFFIX,
     Edge,
     JobGraph,
     OperatorKind,
@@ -73,6 +78,7 @@ class Input:
     upstream: str
     partitioning: Partitioning | None = None  # None: hash for stateful operators, otherwise forward
     get_keys: KeyFunction | RecordKeyFunction | None = None
+    is_right_side: bool = False  # of a join
 
 
 @dataclass(frozen=True)
@@ -109,9 +115,46 @@ class Job:
         self.vertices.append(Vertex(spec, connector, (), record_builders=(getattr(connector, "decode_record", None),)))
         return Stream(self, (Input(name),))
 
+    def table(
+        self,
+        name: str,
+        connector: Source,
+        *,
+        key: str | Callable[[Any], Key] | None = None,
+        is_deleted: Callable[[Any], object] | None = None,
+        history_s: float | None = None,
+    ) -> "Table":
+        """Keep the latest row of each key for Stream.lookup. A tombstone, or a row that is_deleted, removes its key.
+
+        If connector has event times, a lookup finds the row as of its record's time, up to history_s (default: a week)
+        before the table's latest change.
+        """
+        get_key = _build_key_function(name, key)
+        _refuse_async_functions(name, is_deleted)
+        rows = self.source(name, connector).key_batches_by(partial(select_table_keys, get_key=get_key)).forward()
+        self.vertices[-1] = replace(self.vertices[-1], spec=structs.replace(self.vertices[-1].spec, table=name))
+        history_ms = None
+        if connector.merges_by_event_time:
+            history_ms = convert_duration(
+                f"history_s of {name!r}", DEFAULT_HISTORY_S if history_s is None else history_s
+            )
+        elif history_s is not None:
+            raise InvalidInputError(f"table {name!r} has history_s, but its source has no time option")
+        connector.emits_tombstones = True
+        rows._add_operator(f"{name}{TABLE_SUFFIX}", "keyed", TableOperator(history_ms, is_deleted), {})
+        return Table(self, name)
+
     def build_topology(self) -> JobGraph:
         """Return the graph without the descriptions of its keys, which only a deployment needs."""
         return JobGraph(tuple(vertex.spec for vertex in self.vertices), self.key_group_count)
+
+
+@dataclass(frozen=True)
+class Table:
+    """A result of Job.table. Any number of lookups can use it."""
+
+    job: Job
+    name: str
 
 
 @dataclass(frozen=True)
@@ -127,10 +170,8 @@ class Stream:
 
     def key_by(self, key: str | Callable[[Any], Key] | None = None) -> "Stream":
         """Partition by a field, by a function of the record or, without an argument, by the current key."""
-        if key is None:
+        if (get_key := _build_key_function("key_by", key)) is None:
             return self._replace_inputs(partitioning="hash")
-        get_key = standard_operator.itemgetter(key) if isinstance(key, str) else key
-        _refuse_async_functions("key_by", get_key)
         return self._replace_inputs(partitioning="hash", get_keys=RecordKeyFunction(get_key))
 
     def key_batches_by(self, get_keys: KeyFunction) -> "Stream":
@@ -295,6 +336,55 @@ class Stream:
         implementation = BatchWindowOperator(size_ms, build_schema(state), add, result)
         return self._add_operator(name, "window", implementation, options, result, add)
 
+    def join(
+        self,
+        name: str,
+        right: "Stream",
+        *,
+        within_s: tuple[float, float],
+        result: Callable[[Any, Any], Any],
+        how: JoinType = "inner",
+        on_error: ErrorPolicy = "fail",
+        **options: Unpack[OperatorOptions],
+    ) -> "Stream":
+        """Emit result(left, right) for the pairs of one key whose right time minus left time is within within_s.
+
+        Both bounds are inclusive. With how="left", a left record without a pair gives result(left, None).
+        """
+        _validate_error_policy(name, on_error)
+        _validate_result_function(name, result)
+        if not (isinstance(right, Stream) and right.job is self.job):
+            raise InvalidInputError(
+                f"right of join {name!r} is a {type(right).__name__}; expected a Stream of this job"
+            )
+        if how not in get_args(JoinType):
+            raise InvalidInputError(f"how of join {name!r} is {how!r}; expected 'inner' or 'left'")
+        operator = JoinOperator(name, convert_interval(f"within_s of join {name!r}", within_s), how, result, on_error)
+        stream = self.union(right._replace_inputs(is_right_side=True))
+        if untimed := stream._list_untimed_sources():
+            raise InvalidInputError(f"join {name!r} needs event times, but source {untimed[0]!r} has no time option")
+        return stream._add_operator(name, "keyed", operator, options, result)
+
+    def lookup(
+        self,
+        name: str,
+        table: Table,
+        *,
+        result: Callable[[Any, Any], Any],
+        key: str | Callable[[Any], Key] | None = None,
+        on_error: ErrorPolicy = "fail",
+        **options: Unpack[OperatorOptions],
+    ) -> "Stream":
+        """Emit result(record, row) for each record. row is that of key, by default the record's own, or None."""
+        _validate_error_policy(name, on_error)
+        _validate_result_function(name, result)
+        if not (isinstance(table, Table) and table.job is self.job):
+            raise InvalidInputError(
+                f"table of lookup {name!r} is a {type(table).__name__}; expected a table of this job"
+            )
+        operator = LookupOperator(table.name, _build_key_function(name, key), result, on_error)
+        return self._add_operator(name, "map", operator, options, result, table=table.name)
+
     def sink(
         self,
         name: str,
@@ -310,6 +400,17 @@ class Stream:
             raise InvalidInputError(f"connector of sink {name!r} is {connector!r}; expected a Sink")
         _refuse_async_functions(name, transform)
         self._add_operator(name, "sink", SinkOperator(connector, transform), options)
+
+    def _list_untimed_sources(self) -> list[str]:
+        """Return the sources above the stream that date their records when they read them."""
+        graph, vertices = self.job.build_topology(), self.job.vertices
+        names = {name for each in self.inputs for name in graph.find_upstream_names(each.upstream)}
+        return [
+            each.spec.name
+            for each in vertices
+            if each.spec.name in names and isinstance(each.implementation, Source)
+            if each.implementation.get_append_watermark_ms() is not None
+        ]
 
     def _replace_inputs(self, **changes: Any) -> "Stream":
         return Stream(self.job, tuple(replace(input_, **changes) for input_ in self.inputs))
@@ -386,6 +487,19 @@ def _validate_integers(name: str, options: Mapping[str, object]) -> None:
     for option, value in options.items():
         if not isinstance(value, Integral | None):
             raise InvalidInputError(f"{option} of {name!r} is {value!r}; expected an integer")
+
+
+def _build_key_function(name: str, key: str | Callable[[Any], Key] | None) -> Callable[[Any], Key] | None:
+    if not (key is None or isinstance(key, str) or callable(key)):
+        raise InvalidInputError(f"key of {name!r} is {key!r}; expected a field name or a function")
+    _refuse_async_functions(name, key)
+    return standard_operator.itemgetter(key) if isinstance(key, str) else key
+
+
+def _validate_result_function(name: str, result: object) -> None:
+    if not callable(result):
+        raise InvalidInputError(f"result of {name!r} is {result!r}; expected a function of two arguments")
+    _refuse_async_functions(name, result)
 
 
 def _validate_error_policy(name: str, on_error: ErrorPolicy) -> None:

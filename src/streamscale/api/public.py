@@ -11,7 +11,7 @@ from streamscale.api.connectors import (
     SourceBatch,
 )
 from streamscale.api.context import JobContext, get_context
-from streamscale.api.job import Job, Stream
+from streamscale.api.job import Job, Stream, Table
 from streamscale.engine.collections.lists import ListState
 from streamscale.engine.collections.maps import MapState
 from streamscale.engine.operators.batch_state import BatchState
@@ -36,6 +36,7 @@ __all__ = [
     "Source",
     "SourceBatch",
     "Stream",
+    "Table",
     "Window",
     "get_context",
 ]

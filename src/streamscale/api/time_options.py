@@ -28,6 +28,17 @@ def convert_duration(description: str, duration_s: object, minimum_s: float = 0.
     return round(float(duration_s) * 1000)
 
 
+def convert_interval(description: str, bounds_s: object) -> tuple[int, int]:
+    """Return milliseconds."""
+    if isinstance(bounds_s, tuple | list) and len(bounds_s) == 2:
+        lower_ms, upper_ms = (
+            convert_duration(f"a bound in {description}", each, -_MAX_DURATION_S) for each in bounds_s
+        )
+        if lower_ms <= upper_ms:
+            return lower_ms, upper_ms
+    raise InvalidInputError(f"{description} is {bounds_s!r}; expected a lower and an upper bound, such as (0, 60)")
+
+
 def create_window(
     name: str,
     size_s: float | None,

@@ -83,6 +83,7 @@ def _merge_source_times(first: SourceTime, second: SourceTime) -> SourceTime:
         has_steady_lag=first.has_steady_lag or second.has_steady_lag,
         has_blocked_partition=first.has_blocked_partition or second.has_blocked_partition,
         outage_ms=outage_ms,
+        is_caught_up=first.is_caught_up and second.is_caught_up,
         end_ms=None if first.end_ms is None or second.end_ms is None else max(first.end_ms, second.end_ms),
         oldest_active_epoch=min(filter(None, [first.oldest_active_epoch, second.oldest_active_epoch]), default=0),
         last_active_epoch=max(first.last_active_epoch, second.last_active_epoch),

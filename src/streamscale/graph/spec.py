@@ -17,6 +17,7 @@ MAX_SOURCE_COUNT = 31
 MAX_OPERATOR_COUNT = 2000  # of a submission
 _MAX_STORED_OPERATOR_COUNT = 50_000  # more than any job record can hold
 COMBINE_SUFFIX = "-combine"  # after the name of a window, for the stage that combines its records
+TABLE_SUFFIX = "-rows"  # after the name of a table, for the operator that stores it
 NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,99}")
 
 
@@ -69,6 +70,7 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     # True if its state is input that it has yet to emit. False in a graph that a release before 0.5 built.
     holds_records: bool = False
     is_bounded: bool = False  # see Source.is_bounded
+    table: str = ""  # of a lookup, and of the source of that table: the name of that source
 
     @property
     def window_size_ms(self) -> int:
@@ -129,7 +131,15 @@ class JobGraph(msgspec.Struct, frozen=True, dict=True):
 
     def list_unbounded_sources(self) -> list[str]:
         """Return the sources that keep the job from finishing."""
-        return [name for name in self.sources if not self.operators_by_name[name].is_bounded]
+        return [
+            name
+            for name in self.sources
+            if not self.operators_by_name[name].is_bounded and name not in self.table_sources
+        ]
+
+    @cached_property
+    def table_sources(self) -> tuple[str, ...]:
+        return tuple(name for name in self.sources if self.operators_by_name[name].table)
 
     def find_upstream_names(self, name: str) -> set[str]:
         """Return name and the operators from which records reach it."""

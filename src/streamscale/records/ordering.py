@@ -45,6 +45,7 @@ _LOCATION_INDEX_BITS = 63 - _OFFSET_BITS
 # The least significant levels, which never decide the order: the operator index and the firing order of the window or
 # timer from which a record derives.
 _ORIGIN_LEVEL, _FIRING_LEVEL = 2**15, 2**15 + 1
+_SIDE_LEVEL = _FIRING_LEVEL + 1  # 1 on the right input of a join
 
 
 @dataclass(slots=True)
@@ -109,6 +110,16 @@ class OrderedBatch:
         level = operator_index * _LEVELS_PER_OPERATOR + _BRANCH_OFFSET
         paths = {**self.paths, level: np.full(len(self), branch_rank, np.uint64)}
         return OrderedBatch(self.batch, self.positions, paths)
+
+    def mark_right_side(self) -> "OrderedBatch":
+        return OrderedBatch(self.batch, self.positions, self.paths | {_SIDE_LEVEL: np.ones(len(self), np.uint64)})
+
+    def get_join_sides(self) -> Array:
+        """Return 0 for each record of a join's left input, and 1 for each of its right."""
+        return self.paths.get(_SIDE_LEVEL, np.zeros(len(self), np.uint64))
+
+    def remove_join_sides(self) -> None:
+        self.paths = {level: column for level, column in self.paths.items() if level != _SIDE_LEVEL}
 
     def mark_results(self, selection: Array | slice, operator_index: int) -> None:
         """Record that the operator's windows or timers have emitted the selected records, under their current keys."""

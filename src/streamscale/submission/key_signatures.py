@@ -12,9 +12,11 @@ from msgspec import structs
 
 from streamscale.api.connectors import Source
 from streamscale.api.job import Input, Job, Vertex
+from streamscale.engine.operators.joins import JoinOperator
 from streamscale.engine.operators.keyed import BatchKeyedOperator
 from streamscale.engine.operators.sessions import SessionOperator
 from streamscale.engine.operators.stateless import BatchMapOperator
+from streamscale.engine.operators.tables import LookupOperator
 from streamscale.engine.operators.window import RecordWindowOperator
 from streamscale.graph.spec import JobGraph, KeyDescription, OperatorKind
 from streamscale.submission.expression_slices import Access, describe_each
@@ -104,6 +106,8 @@ class KeyDescriber:
         if vertex.result_kind == "filter":  # It passes on its argument, which it can have modified.
             change, (used_paths,) = self._analysis.slice_modification(functions[0], paths)
             return ([change], paths | used_paths, False) if change else ([], paths, False)
+        if isinstance(vertex.implementation, JoinOperator | LookupOperator):
+            return self._slice_pair_function(vertex.implementation, functions[0], paths)
         returns_many = vertex.result_kind == "flat_map" or (kind == "keyed" and not _has_batch_function(vertex))
         # A window's result function gets no record, nor does on_timer.
         argument_counts = {"window": [2], "keyed": [2, 1, 1]}.get(kind, [1])
@@ -122,6 +126,18 @@ class KeyDescriber:
         if _has_batch_function(vertex):
             return descriptions, _select_columns(read_paths), bool(attributes or select_paths(("keys",), read_paths))
         return descriptions, read_paths, not attributes.isdisjoint(_KEY_ATTRIBUTES)
+
+    def _slice_pair_function(
+        self, operator: JoinOperator | LookupOperator, function: object, paths: FieldPaths
+    ) -> tuple[list[object], FieldPaths, bool]:
+        """The result function gets two records, or a record and a table's row."""
+        description, (first_paths, second_paths) = self._analysis.slice_call(function, [Argument()] * 2, paths)
+        if isinstance(operator, JoinOperator):
+            return [description], first_paths | second_paths, True
+        if not second_paths:
+            return [] if description == Access(0) else [description], first_paths, False
+        selector, key_paths = self.describe_selector(operator.get_key)
+        return [description, operator.table, selector], first_paths | key_paths, operator.get_key is None
 
     def _describe_state_writes(self, vertex: Vertex, functions: Sequence[object]) -> object:
         if isinstance(vertex.implementation, RecordWindowOperator | SessionOperator):

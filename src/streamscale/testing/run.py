@@ -38,6 +38,7 @@ class JobRun:
             self._worker = LocalWorker(job, Path(stack.enter_context(TemporaryDirectory(prefix="streamscale-"))))
             stack.callback(self._worker.close)
             self._close = weakref.finalize(self, stack.pop_all().close)
+        self.sources = list(self._worker.sources)  # the names, with those of tables
         sinks = [each.name for each in self._worker.graph.operators if each.kind == "sink"]
         self._outputs: dict[str, list[Any]] = {name: [] for name in sinks}
         self._dead_letters: list[DeadLetter] = []
@@ -55,8 +56,8 @@ class JobRun:
 
         key and time_ms are values or functions of the record, and replace the source's own options.
         """
-        if source not in self._worker.sources:
-            raise InvalidInputError(f"the job has no source {source!r}; expected one of {list(self._worker.sources)}")
+        if source not in self.sources:
+            raise InvalidInputError(f"the job has no source {source!r}; expected one of {self.sources}")
         if isinstance(records, dict | str | bytes):
             raise InvalidInputError(f"records is a {type(records).__name__}; expected a list of records")
         default_time_ms = max(self._watermark_ms, self._processing_time_ms)

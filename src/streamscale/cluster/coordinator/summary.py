@@ -59,7 +59,9 @@ def build_summary(
         failed_nodes=tuple(sorted(retries.select_avoided_nodes(now_s))),
         flapping_nodes=tuple(sorted(context.nodes.flaps.get_flapping_nodes(now_s))),
         watermark_lag_s=_get_watermark_lag_s(context, state, now_s),
-        watermark_delays=tuple(epochs.watermarks.describe_delays()) if epochs else (),
+        watermark_delays=tuple(epochs.tables.describe_delays() or epochs.watermarks.describe_delays())
+        if epochs
+        else (),
         late_shares=epochs.late_records.get_late_shares() if epochs else {},
         dead_letter_count=committed.output_counts.get(DEAD_LETTER_OUTPUT, 0),
         events=context.events.get_events(now_s),

@@ -5,6 +5,7 @@ import warnings
 from collections.abc import Callable, Collection, Mapping, Sequence
 from datetime import datetime
 from functools import cached_property, partial
+from itertools import groupby
 from typing import TYPE_CHECKING, Any, Literal, Unpack
 
 import msgspec
@@ -257,8 +258,9 @@ class KafkaSource(JsonSource):
         fetched_ranges = self._fetcher.fetch_ranges(bounds, final_offsets, self._end.time_ms)
         for (partition, _, _), fetched in zip(ranges, fetched_ranges, strict=True):
             self._end.record_read(partition, fetched.next_offset, fetched.is_at_end_time)
-            # A tombstone has no record.
-            if messages := [message for message in fetched.messages if message.value() is not None]:
+            if self.emits_tombstones:
+                self._add_table_changes(builder, _remove_topic_id(partition), fetched.messages)
+            elif messages := [message for message in fetched.messages if message.value() is not None]:
                 self._parse_block(block := self._build_block(_remove_topic_id(partition), messages))
                 builder.add_block(block)
             builder.finish_range(fetched.next_offset, fetched.gap_count)
@@ -305,6 +307,20 @@ class KafkaSource(JsonSource):
             self._fetcher.verify_positions(self._owned)  # A name without an ID also matches the new topic.
         self._topic_id = topic_id
         return numbers
+
+    def _add_table_changes(self, builder: SourceBatchBuilder, name: str, messages: list[Any]) -> None:
+        """A tombstone has the key and the timestamp of its message, whatever the options key and time are."""
+        for is_tombstone, run in groupby(messages, lambda message: message.value() is None):
+            if not is_tombstone:
+                self._parse_block(block := self._build_block(name, list(run)))
+            else:
+                keyed = [message for message in run if message.key() is not None]
+                offsets, keys = [each.offset() for each in keyed], [decode_key(each.key()) for each in keyed]
+                times_ms = [
+                    time_ms if (time_ms := each.timestamp()[1]) >= 0 else self._clock.get_time_ms() for each in keyed
+                ]
+                block = RecordBlock(name, offsets, [], keys, times_ms, times_ms, records=[None] * len(keyed))
+            builder.add_block(block)
 
     def _build_block(self, name: str, messages: list[Any]) -> RecordBlock:
         now_ms = self._clock.get_time_ms()

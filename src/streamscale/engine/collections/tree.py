@@ -154,6 +154,10 @@ class PageTree:
             else:
                 low, high = (low, leaf_low) if reverse else (leaf_high, high)
 
+    def lacks_prefix(self, prefix: bytes) -> bool:
+        """Return True only if no subkey starts with prefix. It is fast, and always False for a tree with pages."""
+        return not self.header.height and _SEPARATOR + prefix not in self.header.root
+
     def list_child_addresses(self) -> list[int]:
         """Return the pages directly below the root."""
         return self._list_addresses(self.header.root) if self.header.height else []

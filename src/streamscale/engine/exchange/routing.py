@@ -1,7 +1,7 @@
 """Which workers get which records of an edge."""
 
 import copy
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import accumulate, compress
 from typing import Literal
 
@@ -104,11 +104,14 @@ class Shuffle:
         yield from self._address_chunks(header, chunks)
 
     def build_broadcast(
-        self, attempt: int, epoch: int, inbox_index: int, content: bytes
+        self, attempt: int, epoch: int, inbox_index: int, content: bytes, replacements: Mapping[str, bytes] = {}
     ) -> Iterator[tuple[str, PeerMessage]]:
-        """Yield the messages that deliver content to every receiver, as the layout of an empty chunk."""
-        chunks: list[Chunk | None] = [Chunk(content, ())]
-        return self._address_chunks((attempt, epoch, inbox_index), [chunks] * len(self._addresses))
+        """Yield the messages that deliver content to every receiver, as the layout of an empty chunk.
+
+        replacements has other content for some addresses.
+        """
+        chunks: list[list[Chunk | None]] = [[Chunk(replacements.get(each, content), ())] for each in self._addresses]
+        return self._address_chunks((attempt, epoch, inbox_index), chunks)
 
     def _set_receivers(self, receivers: Array) -> None:
         self._receivers_by_key_group = receivers

@@ -1,4 +1,4 @@
-"""Pickles the records of sort_by_time by field name, since a later version of the job may release them.
+"""Pickles the records of sort_by_time, joins and tables by field name, since a later version of the job may read them.
 
 Stored pickles name this module's functions create_instance, restore_instance, set_attributes and find_member.
 """
@@ -162,6 +162,6 @@ def _create_default(record_class: Any, name: str, description: _ClassDescription
 
 def _build_error(description: _ClassDescription, cause: str) -> TypeError:
     return TypeError(
-        f"sort_by_time holds a record of class {description[1]}, but {cause}. The record is kept: roll back, and "
+        f"the operator holds a record of class {description[1]}, but {cause}. The record is kept: roll back, and "
         "then add fields with defaults, remove fields and rename the class in separate versions"
     )

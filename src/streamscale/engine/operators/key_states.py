@@ -69,12 +69,12 @@ class KeyContext(msgspec.Struct, Generic[State], gc=False):
     @property
     def timers(self) -> TimerSet:
         """Further event times at which on_timer runs for this key."""
-        return TimerSet(_open_tree(self), TIMER_PREFIX)
+        return TimerSet(open_tree(self), TIMER_PREFIX)
 
     @property
     def processing_timers(self) -> TimerSet:
         """The clock times at which on_processing_timer runs for this key."""
-        return TimerSet(_open_tree(self), PROCESSING_TIMER_PREFIX)
+        return TimerSet(open_tree(self), PROCESSING_TIMER_PREFIX)
 
 
 RecordFunction = Callable[[Any, KeyContext[State]], Iterable[Any] | None]
@@ -127,7 +127,7 @@ class StateType:
         def call_with_ttl(record: Any, context: KeyContext[Any]) -> Iterator[Any]:
             if (emitted := function(record, context)) is not None:
                 yield from validate_emitted(emitted)
-            header = _open_tree(context).header
+            header = open_tree(context).header
             if context.state is None:
                 header.ttl_start_ms = None
             elif header.ttl_start_ms is None or (header.ttl_start_ms < context.time_ms and not is_timer):
@@ -147,7 +147,7 @@ class StateType:
 
     def expire_state(self, _record: None, context: KeyContext[Any]) -> None:
         """Remove the state whose TTL ends at context.time_ms or before."""
-        header, limit_ms = _open_tree(context).header, context.time_ms - (self.ttl_ms or 0)
+        header, limit_ms = open_tree(context).header, context.time_ms - (self.ttl_ms or 0)
         if header.ttl_start_ms is not None and header.ttl_start_ms <= limit_ms:
             if context._collection is None:
                 context.state = header.ttl_start_ms = None
@@ -217,7 +217,7 @@ class KeyStates:
         for context in map(self.contexts.__getitem__, key_indexes) if self._type.collection else ():
             assert context._collection is not None
             context._collection.clear()
-            _open_tree(context).commit_changes()
+            open_tree(context).commit_changes()
         self._pages.flush_pages()
 
     def _encode_value(self, context: KeyContext[Any]) -> bytes:
@@ -231,7 +231,7 @@ class KeyStates:
             content, context.timer_ms = header.value, header.timer_ms
         value = self._type.codec.decode_value(content) if content else None
         if self._type.collection:
-            collection = self._type.collection.create_collection(_open_tree(context))
+            collection = self._type.collection.create_collection(open_tree(context))
             context.state = context._collection = collection
             if value:
                 collection.replace_elements(value)
@@ -268,7 +268,7 @@ class KeyStates:
 
     def _prefetch_pages(self, is_list: bool) -> None:
         """Read in one request what the batch probably needs: the ends of each list, and each small map."""
-        children = [_open_tree(context).list_child_addresses() for context in self.contexts]
+        children = [open_tree(context).list_child_addresses() for context in self.contexts]
         if is_list:
             children = [list({each[0], each[-1]}) for each in children if each]
         self._pages.prefetch_pages(
@@ -317,7 +317,7 @@ def find_processing_due_ms(context: KeyContext[Any]) -> int:
     return NO_TIMER_MS if first_ms is None else first_ms
 
 
-def _open_tree(context: KeyContext[Any]) -> PageTree:
+def open_tree(context: KeyContext[Any]) -> PageTree:
     if context._tree is None:
         context._tree = PageTree(KeyHeader(), context._pages or PageCache(), context._key_index)
     return context._tree

@@ -328,7 +328,8 @@ class SourceReader:
         self._reported_ms = report.active_ms
         if self._is_listing_late and report.active_ms is not None and self._discovery.reported_ms is not None:
             report.active_ms = min(report.active_ms, self._discovery.reported_ms)
-        if self._has_ended():
+        report.is_caught_up = self._is_caught_up()
+        if report.is_caught_up and self._source.has_final_end_offsets() and self.get_unread_since_s() is None:
             times_ms = [each.max_time_ms for each in chain(self.partitions, self._tombstones)]
             report.end_ms = max(times_ms, default=NO_WATERMARK_MS)
         return report
@@ -379,9 +380,10 @@ class SourceReader:
         arrived_offsets, partition.arrived_offsets = partition.arrived_offsets, 0
         return self._estimate_reported_records(arrived_offsets, partition)
 
-    def _has_ended(self) -> bool:
-        is_listed = self._discovery.time_s > 0
-        return is_listed and self._source.has_final_end_offsets() and self.get_unread_since_s() is None
+    def _is_caught_up(self) -> bool:
+        if not self._discovery.time_s or self._list_discoveries() or self._is_discovery_delayed or self._unavailable:
+            return False
+        return all(each.offset is not None and each.get_unread_offsets() <= 0 for each in self.partitions)
 
     def _find_max_watermark_ms(self) -> int | None:
         """A partition that this epoch cannot read holds the watermark through ReaderSteps.discovery_limit_ms."""

@@ -15,6 +15,7 @@ from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.state_parts import split_by_ownership, split_by_state_size
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
+from streamscale.engine.operators.tables import LookupOperator, TableOperator
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.publishing.publisher_group import PublisherGroup
 from streamscale.engine.sources.cut import (
@@ -33,6 +34,7 @@ from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.key_functions import replace_keys
 from streamscale.engine.worker.origins import discover_partitions, fire_due, read_source, start_reading
 from streamscale.engine.worker.size_changes import SizeChangeFilter
+from streamscale.engine.worker.table_broadcasts import TableBroadcasts
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
     ConfirmCutTask,
@@ -84,6 +86,7 @@ class Executor:
         self._report_progress = report_progress
         self._counted_generations: dict[int, int] = {}  # by operator index: see TimedOperator.reset_counts
         self._in_band = in_band
+        self._tables = TableBroadcasts()
 
     def send_handover(self, task: SendHandoverTask) -> None:
         command, index = task.epoch.command, task.operator_index
@@ -145,6 +148,10 @@ class Executor:
         step = self._create_step(index, epoch)
         if epoch.plan.is_in_band(index):
             self._in_band.advance_watermark(epoch, step, self._tasks.inboxes[epoch.command.epoch, index].broadcasts)
+        if isinstance(operator, LookupOperator):
+            self._tables.apply_messages(
+                operator, index, epoch, self._tasks.inboxes[epoch.command.epoch, index].broadcasts
+            )
         records = None if index in self._readers else self._take_input(task)
         step.marks_results, step.processing_time_ms = plan.marks_results, epoch.command.coordinator_time_ms
         counters.epoch_count += 1
@@ -184,6 +191,8 @@ class Executor:
             if fired := operator.fire_processing_timers(step, budget.state_part_bytes):
                 output = append_fired_records(output, fired, index)
             epoch.done.processing_due_ms += operator.find_next_processing_ms(step.processing_time_ms)
+        if isinstance(operator, TableOperator):
+            self._send_messages(self._tables.build_messages(operator, index, epoch), epoch)
         self._send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             start_s = time.monotonic()
@@ -349,6 +358,8 @@ class Executor:
         messages: list[tuple[str, PeerMessage]] = []
         for edge, keyed in zip(plan.outputs, outputs, strict=True):
             records = keyed.mark_branch(step.operator_index, edge.branch_rank) if keyed else None
+            if records and edge.is_right_side:
+                records = records.mark_right_side()
             if edge.shuffle is None:
                 inbox = self._tasks.inboxes[epoch.command.epoch, edge.operator_index]
                 inbox.message_count += 1

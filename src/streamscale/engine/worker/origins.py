@@ -71,6 +71,8 @@ def start_reading(readers: Mapping[int, SourceReader], epoch: Epoch, operator_in
         # With equal limits, the source with the most traffic would catch up last (journal/wide-catch-up.md).
         fraction = sum(map(_count_unread_records, readers.values())) / max_unread_count
         record_limit = math.ceil(record_limit * min(1.0, max(_MIN_RECORD_LIMIT_FRACTION, fraction)))
+    if plan.name in epoch.command.paused_sources:
+        record_limit = 0
     reader.set_coordinator_time_ms(epoch.command.coordinator_time_ms)
     reader.start_epoch(epoch.command.epoch, record_limit, epoch.command.idle_rules.get(plan.name, IdleRule()))
     discover_partitions(reader, epoch, operator_index)

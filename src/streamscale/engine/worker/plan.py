@@ -14,10 +14,11 @@ from streamscale.engine.event_time.graph_order import (
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
 from streamscale.engine.operators.combining import CombineOperator
+from streamscale.engine.operators.tables import LookupOperator
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot, get_slot_shares
 from streamscale.graph.shifts import Holders, Shift, get_owning_workers, index_workers
-from streamscale.graph.spec import JobGraph
+from streamscale.graph.spec import TABLE_SUFFIX, JobGraph
 from streamscale.records.branch_ranks import compute_branch_ranks
 
 
@@ -29,6 +30,7 @@ class OutputEdge:
     shuffle: Shuffle | None  # None passes the batch itself to an operator in this worker
     branch_rank: int
     group: str  # of the receiver
+    is_right_side: bool = False  # of a join
 
 
 @dataclass
@@ -47,6 +49,7 @@ class OperatorPlan:
     # Of a source that merges by event time: where its CutProposal goes, one for each related source.
     proposal_edges: list[Shuffle] = field(default_factory=list)
     step_edges: list[Shuffle] = field(default_factory=list)  # likewise its ReaderSteps, for each InBandOperator
+    table_edges: list[tuple[str, Shuffle]] = field(default_factory=list)  # of a table: to each lookup, with its group
     marks_results: bool = False  # see OperatorStep
     is_routed_evenly: bool = False
     watermark_name: str = ""  # the operator whose watermark it has: itself, or the window for which it combines
@@ -93,7 +96,7 @@ class WorkerPlan:
             for input_index, (input_, mode) in enumerate(zip(vertex.inputs, routing[name], strict=True)):
                 if shuffle := self._add_edge(graph.group_names[input_.upstream], group, index, input_index, mode):
                     rank = branch_ranks.get((name, input_index), 0)
-                    edge = OutputEdge(index, input_index, input_.get_keys, shuffle, rank, group)
+                    edge = OutputEdge(index, input_index, input_.get_keys, shuffle, rank, group, input_.is_right_side)
                     plans[input_.upstream].outputs.append(edge)
         for index, name in enumerate(graph.operators_by_name):
             for input_index, sender in enumerate(related_sources.get(name, ())):
@@ -104,6 +107,10 @@ class WorkerPlan:
             for input_index, sender in enumerate(operator.related_sources if operator else (), len(vertex.inputs)):
                 if shuffle := self._add_edge(graph.group_names[sender], graph.group_names[name], index, input_index):
                     plans[sender].step_edges.append(shuffle)
+            if isinstance(vertex.implementation, LookupOperator):
+                sender, group = vertex.implementation.table + TABLE_SUFFIX, graph.group_names[name]
+                if shuffle := self._add_edge(graph.group_names[sender], group, index, len(vertex.inputs)):
+                    plans[sender].table_edges.append((group, shuffle))
         for plan in plans.values():
             # A function may modify its input, so only a sole consumer can get the batch without a copy.
             sole = plan.outputs[0] if len(plan.outputs) == 1 else None
@@ -161,6 +168,7 @@ class WorkerPlan:
         """Return the workers to which this one sends or relays a message in every epoch."""
         shuffles = [output.shuffle for plan in self.operators.values() for output in plan.outputs if output.shuffle]
         shuffles += [shuffle for plan in self.operators.values() for shuffle in plan.proposal_edges + plan.step_edges]
+        shuffles += [shuffle for plan in self.operators.values() for _, shuffle in plan.table_edges]
         return {address for shuffle in shuffles for address in shuffle.get_first_hops()} | self._relay_receivers
 
     def _mark_leading_operators(self, graph: JobGraph) -> None:

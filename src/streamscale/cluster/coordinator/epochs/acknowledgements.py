@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from streamscale.checkpoint.manifest import EpochCut
 from streamscale.checkpoint.references import OutputRef, SegmentRef
 from streamscale.checkpoint.shard_state import CommittedJob
+from streamscale.cluster.coordinator.epochs.table_loading import TableLoading
 from streamscale.cluster.coordinator.event_time.late_records import LateRecordTracker
 from streamscale.cluster.coordinator.event_time.watermarks import ACTIVITY_INDEX, WatermarkTracker
 from streamscale.cluster.report_merging import ReportMerger
@@ -57,6 +58,7 @@ class EpochTracker:
         # a checkpoint, and later epochs wait for its commit.
         self.start_offsets_epoch = 0
         self.watermarks = WatermarkTracker(graph, committed)
+        self.tables = TableLoading(graph, committed)
         self.late_records = LateRecordTracker()
         self.partitions = {source: list(names) for source, names in committed.partitions.items()}
         self._open: dict[int, OpenEpoch] = {}
@@ -141,6 +143,7 @@ class EpochTracker:
         draft.unread_since_s = total.unread_since_s
         for source, states in total.partition_states.items():
             draft.partition_states.setdefault(source, {}).update(states)
+        self.tables.add_report(total, draft.partition_states)
         draft.segments += total.segments
         draft.outputs += total.outputs
         draft.handover_bytes += total.handover_bytes

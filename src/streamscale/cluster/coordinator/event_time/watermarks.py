@@ -248,7 +248,9 @@ class WatermarkTracker:
             for name in (self._schedules if ends_ms else ())
             if self._upstream_sources[name] <= ends_ms.keys()
         }
-        self._has_ended = ends_ms.keys() >= set(self._graph.sources)
+        self._has_ended = bool(ends_ms) and ends_ms.keys() >= set(self._graph.sources).difference(
+            self._graph.table_sources
+        )
         self.is_drained = self._has_ended and not any(
             ranges or start.watermarks[name].input_end_ms is None for name, ranges in total.due_ranges.items()
         )

@@ -1,0 +1,84 @@
+"""Measure telemetry queries on streamscale and as Flink SQL, in events per CPU second, on the same files.
+
+python -m benchmarks.operators.compare_flink [--event-count 1000000] [--queries ad_join] [--backends rocksdb hashmap]
+
+streamscale's figure covers every process of its cluster from the submission until the job has finished, and its output
+is committed and checked. Flink's is the best of --flink-run-count runs in one JVM, and its output is discarded.
+"""
+
+import argparse
+import json
+import re
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+
+from streamscale.autoscaler.settings import JobSettings
+from tests.support.cluster import OutputReader, start_cluster, submit_file
+from tests.support.flink.installation import install_flink
+from tests.support.queries import DIRECTORY, GENERATOR, QueryInput
+from tests.support.query_runs import wait_until_finished
+
+TOPICS = {"concurrent_viewers": ["heartbeats"], "ad_join": ["impressions", "clicks"], "sessions": ["heartbeats"]}
+
+
+def measure_cluster_cpu_s():
+    """Include the processes that have exited."""
+    roles = [child for child in psutil.Process().children() if child.name() != "java"]
+    processes = [each for role in roles for each in (role, *role.children(recursive=True))]
+    return sum(sum(each.cpu_times()[:4]) for each in processes)
+
+
+def measure_streamscale(directory, query_input, query):
+    with start_cluster(directory / query, max_nodes=1) as cluster:
+        client, parameters = cluster.create_client(), {"input": str(directory / "input"), "queries": query}
+        start_s = measure_cluster_cpu_s()
+        name = submit_file(client, DIRECTORY / "telemetry.py", parameters, settings=JobSettings(paused=True))
+        wait_until_finished(client, name)
+        cpu_s = measure_cluster_cpu_s() - start_s
+        query_input.verify_output(query, OutputReader(client, name, query).read_records())
+    return cpu_s
+
+
+def measure_flink(directory, query, backend, run_count):
+    (temporary_directory := directory / f"{query}-{backend}").mkdir()
+    command = ["java", f"-Djava.io.tmpdir={temporary_directory}", "-cp", f"{install_flink()}/lib/*"]
+    command += [Path(__file__).with_name("FlinkQueries.java"), directory / "input", backend, *[query] * run_count]
+    output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return min(map(float, re.findall(r"^cpu_s \w+ ([\d.]+)$", output, re.MULTILINE)))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--event-count", type=int, default=1_000_000)
+    parser.add_argument("--queries", nargs="+", choices=TOPICS, default=list(TOPICS))
+    parser.add_argument("--backends", nargs="*", choices=["rocksdb", "hashmap"], default=["rocksdb"])
+    parser.add_argument("--flink-run-count", type=int, default=2)
+    parser.add_argument("--seed", type=int, default=7)
+    parser.add_argument(
+        "--jvm-count", type=int, default=1, help="the JVMs that run at once, beside streamscale if over 1"
+    )
+    arguments = parser.parse_args()
+    query_input = QueryInput("telemetry", arguments.event_count, arguments.seed)
+    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(arguments.jvm_count) as executor:
+        directory = Path(name)
+        for topic, arrivals in query_input.topics.items():
+            GENERATOR["append_records"](directory / "input" / topic, [record for _, record in arrivals], 1)
+        flink_runs = {
+            (query, backend): executor.submit(measure_flink, directory, query, backend, arguments.flink_run_count)
+            for query in arguments.queries
+            for backend in arguments.backends
+        }
+        executor.shutdown(wait=arguments.jvm_count == 1)
+        own_times_s = {query: measure_streamscale(directory, query_input, query) for query in arguments.queries}
+        for query, own_s in own_times_s.items():
+            times_s = {"streamscale": own_s} | {each: flink_runs[query, each].result() for each in arguments.backends}
+            event_count = sum(len(query_input.topics[topic]) for topic in TOPICS[query])
+            print(query, json.dumps({engine: round(event_count / cpu_s) for engine, cpu_s in times_s.items()}))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,67 @@
+"""Runs the jobs of examples/queries on real processes, through a rescale and a crash."""
+
+import time
+from contextlib import suppress
+
+import psutil
+
+from streamscale.autoscaler.settings import JobSettings
+from tests.support.cluster import OutputReader, rescale_and_wait, submit_file
+from tests.support.queries import DIRECTORY, GENERATOR
+from tests.support.waiting import wait_until
+
+TIMEOUT_S = 240
+
+
+def list_workers(cluster):
+    """An agent's child is its fork server, whose children are the workers."""
+    agents = [psutil.Process(pid) for each in cluster.get_agents().values() if (pid := each.get_pid())]
+    return [worker for agent in agents for fork_server in agent.children() for worker in fork_server.children()]
+
+
+def wait_until_finished(client, name):
+    def is_finished():
+        status = client.get_job(name).status
+        assert status.state != "failing", status.reason
+        return status.state == "finished"
+
+    wait_until(is_finished, TIMEOUT_S, f"{name} to finish", interval_s=0.1)
+
+
+def run_with_faults(cluster, directory, query_input, queries):
+    """Return the output of each query. Each fault directly follows new input. The last version is bounded."""
+    client, name = cluster.create_client(timeout_s=60), directory.name
+    parameters = {"input": str(directory), "queries": ",".join(queries)}
+
+    def submit_job(bounded):
+        path = DIRECTORY / f"{query_input.job}.py"
+        submit_file(client, path, parameters | {"bounded": bounded}, name, settings=JobSettings(paused=True))
+
+    def wait_until_read():
+        start_s = time.time()
+
+        def is_read():
+            status = client.get_job(name).status
+            assert status.state != "failing", status.reason
+            return status.state == "running" and status.freshness_s < time.time() - start_s - 0.2
+
+        wait_until(is_read, TIMEOUT_S, f"{name} to read its input", interval_s=0.1)
+
+    for index, topics in enumerate(query_input.split_by_time(4)):
+        for topic, records in topics.items():
+            GENERATOR["append_records"](directory / topic, records, 2)
+        if index == 0:
+            submit_job("no")
+        elif index == 1:
+            groups = client.get_job(name).graph.groups
+            rescale_and_wait(client, name, dict.fromkeys(groups, 2))
+        elif index == 2:
+            for worker in list_workers(cluster):
+                with suppress(psutil.NoSuchProcess):
+                    worker.kill()
+        if index < 3:
+            wait_until_read()
+    submit_job("yes")
+    wait_until_finished(client, name)
+    assert client.get_job(name).status.dead_letter_count == 0
+    return {query: OutputReader(client, name, query).read_records() for query in queries}
