@@ -158,6 +158,28 @@ class PageTree:
         """Return True only if no subkey starts with prefix. It is fast, and always False for a tree with pages."""
         return not self.header.height and _SEPARATOR + prefix not in self.header.root
 
+    def list_entries(self, low: bytes, high: bytes) -> list[tuple[bytes, bytes]]:
+        """Return what iterate_entries yields, in half the time for a tree without pages."""
+        if self.header.height:
+            return list(self.iterate_entries(low, high))
+        entries = self.header.root.split(_SEPARATOR)
+        pairs, start = [], bisect_left(entries, low, 1, len(entries) - 1)
+        for entry in entries[start : bisect_left(entries, high, start, len(entries) - 1)]:
+            subkey, _, value = entry.partition(b"\0")
+            pairs.append((subkey, _unescape_value(value) if _ESCAPE_CODE in value else value))
+        return pairs
+
+    def trim_range(self, low: bytes, high: bytes) -> bytes:
+        """Like delete_range. Return a byte string that starts with the next subkey, or b"" if there is none."""
+        if self.header.height:
+            self.delete_range(low, high)
+            return next(self.iterate_entries(high, _ABOVE_ALL), (b"",))[0]
+        entries = self.header.root.split(_SEPARATOR)
+        start = bisect_left(entries, low, 1, len(entries) - 1)
+        del entries[start : bisect_left(entries, high, start, len(entries) - 1)]
+        self.header.root = _SEPARATOR.join(entries)
+        return entries[start]
+
     def list_child_addresses(self) -> list[int]:
         """Return the pages directly below the root."""
         return self._list_addresses(self.header.root) if self.header.height else []

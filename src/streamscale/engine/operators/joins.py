@@ -84,7 +84,7 @@ class JoinOperator(DeferredResultOperator):
         if not matches:
             return None
         if self._is_left_join:
-            tree.delete_range(_encode_bound(_UNMATCHED, first_ms), _encode_bound(_UNMATCHED, last_ms + 1))
+            tree.trim_range(_encode_bound(_UNMATCHED, first_ms), _encode_bound(_UNMATCHED, last_ms + 1))
         return [(max(time_ms, _decode_time_ms(each)), left, content) for each, left in matches]
 
     def _store_record(self, context: KeyContext[Any], tree: PageTree, prefix: bytes, content: bytes) -> bytes:
@@ -99,7 +99,7 @@ class JoinOperator(DeferredResultOperator):
         tree, time_ms, pairs = open_tree(context), context.time_ms, list[_Pair]()
         if self._is_left_join:
             end = _encode_bound(_UNMATCHED, time_ms - self._lifetimes_ms[_LEFT] + 1)
-            for subkey, _ in tree.iterate_entries(_UNMATCHED, end):
+            for subkey, _ in tree.list_entries(_UNMATCHED, end):
                 pairs.append((time_ms, tree.get_value(_LEFT + subkey[1:]) or b"", None))
             if (first_ms := _delete_entries(tree, _UNMATCHED, end)) is not None:
                 _advance_timer(context, first_ms + self._lifetimes_ms[_LEFT])
@@ -138,15 +138,14 @@ def _decode_time_ms(subkey: bytes) -> int:
 def _list_entries(tree: PageTree, prefix: bytes, first_ms: int, last_ms: int) -> list[tuple[bytes, bytes]]:
     if tree.lacks_prefix(prefix):
         return []
-    return list(tree.iterate_entries(_encode_bound(prefix, first_ms), _encode_bound(prefix, last_ms + 1)))
+    return tree.list_entries(_encode_bound(prefix, first_ms), _encode_bound(prefix, last_ms + 1))
 
 
 def _delete_entries(tree: PageTree, prefix: bytes, end: bytes) -> int | None:
     """Delete the subkeys of prefix before end. Return the time of the first remaining one."""
-    if tree.lacks_prefix(prefix):
+    if tree.lacks_prefix(prefix) or not (subkey := tree.trim_range(prefix, end)).startswith(prefix):
         return None
-    tree.delete_range(prefix, end)
-    return next((_decode_time_ms(subkey) for subkey, _ in tree.iterate_entries(end, prefix + b"g")), None)
+    return _decode_time_ms(subkey)
 
 
 def _advance_timer(context: KeyContext[Any], time_ms: int) -> None:
