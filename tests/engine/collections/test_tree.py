@@ -41,12 +41,28 @@ def test_tree_equals_a_sorted_dictionary_and_frees_all_pages(seed):
         tree.commit_changes()
         for low, high in ((b"\1", b"\xff"), sorted([draw_subkey(generator), draw_subkey(generator)])):
             entries = sorted(item for item in expected.items() if low <= item[0] < high)
-            assert list(tree.iterate_entries(low, high)) == entries
+            assert list(tree.iterate_entries(low, high)) == tree.list_entries(low, high) == entries
             assert list(tree.iterate_entries(low, high, reverse=True)) == entries[::-1]
     for subkey, _ in tree.iterate_entries(b"\1", b"\xff", reverse=bool(seed % 2)):
         assert tree.delete_value(subkey) and expected.pop(subkey) is not None
     tree.commit_changes()
     assert max_height >= 3 and (expected, pages._pages, tree.header.root) == ({}, {}, tree_module.EMPTY_PAGE)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("entry_count", [0, 20, 2000])
+def test_ranges_are_listed_and_trimmed_with_and_without_pages(seed, entry_count):
+    generator, tree = random.Random(seed), PageTree(KeyHeader(), PageCache(), 0)
+    expected = {draw_subkey(generator): bytes(generator.choices(b"\0\1\xfe\xff", k=3)) for _ in range(entry_count)}
+    for subkey, value in expected.items():
+        tree.put_value(subkey, value)
+    for _ in range(8):
+        low, high = sorted(generator.choice([*expected, draw_subkey(generator), b"a"]) for _ in range(2))
+        assert tree.list_entries(low, high) == sorted(item for item in expected.items() if low <= item[0] < high)
+        expected = {subkey: value for subkey, value in expected.items() if not low <= subkey < high}
+        following = min([subkey for subkey in expected if subkey >= high], default=b"")
+        assert tree.trim_range(low, high).partition(b"\0")[0] == following
+        assert tree.list_entries(b"\1", b"\xff") == sorted(expected.items())
 
 
 @pytest.mark.usefixtures("small_pages")
