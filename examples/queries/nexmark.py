@@ -22,9 +22,7 @@ parameters = get_context().parameters
 
 
 def create_source(topic, **options):
-    source = JsonLinesSource(f"{parameters['input']}/{topic}", **options)
-    source.is_bounded = parameters.get("bounded", "yes") == "yes"
-    return source
+    return JsonLinesSource(f"{parameters['input']}/{topic}", bounded=parameters.get("bounded") != "no", **options)
 
 
 @cache

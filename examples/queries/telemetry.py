@@ -24,9 +24,7 @@ def create_source(topic, **options):
 
 @cache
 def read_topic(topic):
-    source = create_source(topic, key="viewer")
-    source.is_bounded = parameters.get("bounded", "yes") == "yes"
-    return job.source(topic, source)
+    return job.source(topic, create_source(topic, key="viewer", bounded=parameters.get("bounded") != "no"))
 
 
 def build_sessions():

@@ -93,6 +93,9 @@ class SourceJob:
         wait_until(run_next_epoch, interval_s=0)
         return records
 
+    def has_ended(self):
+        return all(reader.report_time().end_ms is not None for reader in self.readers)
+
     def get_unread_since_s(self):
         times_s = [reader.get_unread_since_s() for reader in self.readers]
         return min([time_s for time_s in times_s if time_s is not None], default=None)

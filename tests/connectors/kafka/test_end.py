@@ -19,13 +19,9 @@ def topic(kafka):
     return Topic(kafka, 2, config={"retention.ms": "-1"})
 
 
-def has_ended(job):
-    return all(reader.report_time().end_ms is not None for reader in job.readers)
-
-
 def read_to_end(job):
     records = []
-    wait_until(lambda: records.extend(job.run_epoch(30)) or has_ended(job))
+    wait_until(lambda: records.extend(job.run_epoch(30)) or job.has_ended())
     return sorted(record["index"] for record in records)
 
 
@@ -43,7 +39,7 @@ def test_latest_end_survives_a_handover_and_a_restart(topic, use_message_time):
     job.restart(lambda: topic.create_source(use_message_time=use_message_time))
     records = []
     wait_until(lambda: records.extend(job.read_records()) or len(records) == 20)
-    assert not has_ended(job)
+    assert not job.has_ended()
 
 
 def test_time_ends_each_partition_and_a_later_one_continues(topic):
@@ -62,7 +58,7 @@ def test_future_end_waits_for_a_later_message_in_each_partition(topic):
     topic.append_indexes([0])
     wait_until(job.run_epoch)
     topic.append_indexes([1], timestamp=round(end.timestamp() * 1000))
-    assert job.read_records() == [] and not has_ended(job)
+    assert job.read_records() == [] and not job.has_ended()
     topic.append_indexes([2], partition=1)
     topic.append_indexes([3], partition=1, timestamp=round(end.timestamp() * 1000))
     assert read_to_end(job) == [2]

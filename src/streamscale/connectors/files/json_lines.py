@@ -34,6 +34,7 @@ class JsonLinesSource(JsonSource):
 
     pattern selects file names (default: *.jsonl and *.ndjson). The default key is the file's first name.
     A file is identified by its content, for which its first header_line_count lines do not suffice.
+    With bounded, the input ends once every file is read to its end.
     """
 
     def __init__(
@@ -42,6 +43,7 @@ class JsonLinesSource(JsonSource):
         *,
         pattern: str | None = None,
         header_line_count: int = 1,
+        bounded: bool = False,
         **options: Unpack[JsonOptions],
     ) -> None:
         super().__init__(**options)
@@ -52,7 +54,9 @@ class JsonLinesSource(JsonSource):
             )
         if type(header_line_count) is not int or header_line_count < 0:
             raise InvalidInputError(f"header_line_count is {header_line_count!r}; expected an integer >= 0")
-        self._header_line_count = header_line_count
+        if type(bounded) is not bool:
+            raise InvalidInputError(f"bounded is {bounded!r}; expected True or False")
+        self._header_line_count, self.is_bounded = header_line_count, bounded
         self._path, self._pattern, self._warnings = str(path), pattern, InputWarnings(str(path))
         self._watcher: RemovalWatcher | None = None  # in the primary worker; it outlives attempts
         self.start_attempt()
@@ -77,6 +81,7 @@ class JsonLinesSource(JsonSource):
         self._discovery = FileDiscovery(self._directory)
         self._needs_listing = False
         self._unpolled_markers: set[str] = set()
+        self._withheld_lines: set[str] = set()  # the partitions whose end offsets omit a half-written last line
 
     def _create_directory(self) -> InputDirectory:
         options = InputOptions(self._path, self._pattern, self._header_line_count, self.skips_deleted_input)
@@ -119,6 +124,7 @@ class JsonLinesSource(JsonSource):
 
     def release_partitions(self, partitions: Sequence[str]) -> None:
         self._directory.release_partitions(partitions)
+        self._withheld_lines.difference_update(partitions)
 
     def get_start_offset(self, partition: str) -> int:
         return file.proof.offset if (file := self._directory.files.get(partition)) else 0
@@ -143,6 +149,9 @@ class JsonLinesSource(JsonSource):
         if is_changed:
             self._discovery.request_discovery()
         return list(map(self._report_end_offset, partitions))
+
+    def has_final_end_offsets(self) -> bool:
+        return self.is_bounded and not (self._withheld_lines or self._directory.unstable_series)
 
     def select_aliases(self, candidates: Sequence[str], partitions: Sequence[str]) -> set[str]:
         """A name includes the inode and the size at the discovery, which differ in a replay."""
@@ -187,6 +196,7 @@ class JsonLinesSource(JsonSource):
 
     def _report_end_offset(self, partition: str) -> int:
         directory = self._directory
+        self._withheld_lines.discard(partition)
         if (file := directory.files.get(partition)) is None:
             # A marker is reported as empty first, so that the reader accepts its deletion.
             is_polled = partition not in self._unpolled_markers
@@ -207,12 +217,17 @@ class JsonLinesSource(JsonSource):
         end_offset = file.report_end_offset(directory.index.get_latest_partition(file.partition.file_name) != partition)
         if file.is_finished or file.proof.final_size_bytes != final_size_bytes:
             directory.changed_files.add(file)
+        if self.is_bounded and file.is_open and end_offset < file.status.size_bytes:
+            if file.is_quiet():  # Nothing will complete its last line.
+                return file.status.size_bytes
+            self._withheld_lines.add(partition)
         return end_offset
 
     def _read_range(self, file: FollowedFile, offset: int, end: int, builder: SourceBatchBuilder) -> int:
         """Return the next offset."""
         name, modified_ms = file.partition.file_name, file.status.modified_ns // 10**6
-        for lines, offsets, next_offset in read_lines(file.descriptor, offset, end, file.is_final):
+        is_final = file.is_final or (self.is_bounded and file.is_quiet())
+        for lines, offsets, next_offset in read_lines(file.descriptor, offset, end, is_final):
             if not file.verify_proof(file.descriptor):
                 break  # The lines may be those of new content. The next poll looks for a copy of the old one.
             block = RecordBlock(name, offsets, lines, [name] * len(lines), [modified_ms] * len(lines))
