@@ -1,11 +1,14 @@
 """Runs the jobs of examples/queries on real processes, through a rescale and a crash."""
 
-import time
+from collections import defaultdict
 from contextlib import suppress
+from functools import partial
 
 import psutil
 
 from streamscale.autoscaler.settings import JobSettings
+from streamscale.checkpoint.reader import CommitReader
+from streamscale.storage.factory import open_store
 from tests.support.cluster import OutputReader, rescale_and_wait, submit_file
 from tests.support.queries import DIRECTORY, GENERATOR
 from tests.support.waiting import wait_until
@@ -37,15 +40,18 @@ def run_with_faults(cluster, directory, query_input, queries):
         path = DIRECTORY / f"{query_input.job}.py"
         submit_file(client, path, parameters | {"bounded": bounded}, name, settings=JobSettings(paused=True))
 
-    def wait_until_read():
-        start_s = time.time()
-
-        def is_read():
-            status = client.get_job(name).status
-            assert status.state != "failing", status.reason
-            return status.state == "running" and status.freshness_s < time.time() - start_s - 0.2
-
-        wait_until(is_read, TIMEOUT_S, f"{name} to read its input", interval_s=0.1)
+    def is_mostly_read(topics):
+        """The last records can wait 10 s at a jump in time."""
+        status, location = client.get_job(name).status, client.get_output_location(name)
+        assert status.state != "failing", status.reason
+        offsets = defaultdict(dict)
+        for commit in CommitReader(open_store(location.store_url), location.shard, name).read_commits():
+            for cut in commit.checkpoint.cuts if commit.checkpoint else ():
+                for source, by_partition in cut.offsets.items():
+                    offsets[source.removeprefix("q12-")] |= by_partition
+        sizes = {topic: sum(path.stat().st_size for path in (directory / topic).iterdir()) for topic in topics}
+        is_read = [sum(each.values()) >= 0.9 * sizes[topic] for topic, each in offsets.items()]
+        return status.state == "running" and is_read and all(is_read)
 
     for index, topics in enumerate(query_input.split_by_time(4)):
         for topic, records in topics.items():
@@ -60,7 +66,7 @@ def run_with_faults(cluster, directory, query_input, queries):
                 with suppress(psutil.NoSuchProcess):
                     worker.kill()
         if index < 3:
-            wait_until_read()
+            wait_until(partial(is_mostly_read, topics), TIMEOUT_S, f"{name} to read its input", interval_s=0.2)
     submit_job("yes")
     wait_until_finished(client, name)
     assert client.get_job(name).status.dead_letter_count == 0
