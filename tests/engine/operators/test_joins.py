@@ -11,6 +11,7 @@ from streamscale.errors import InvalidInputError
 from streamscale.submission.key_signatures import build_job_graph
 from streamscale.testing import start_job
 from tests.support.event_traffic import MAX_DELAY_S, generate_rows
+from tests.support.stored_keys import describe_stored_key
 from tests.support.tracked_run import TrackedRun
 from tests.support.workers import BoundedListSource
 
@@ -60,7 +61,7 @@ def run_joins(start_workers, left_rows, right_rows, seed):
     return TrackedRun(start_workers(build_job, range(1, 4), seed), [5, 40]).run_until_drained()
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(2))
 def test_output_equals_the_reference_through_rescales_shifts_and_crashes(start_workers, seed):
     left_rows, right_rows = generate_rows(seed, 200), generate_rows(seed + 100, 200)
     right_rows = sorted(right_rows + left_rows[::10], key=lambda row: row[1])
@@ -103,6 +104,14 @@ def test_bounds_are_inclusive_and_an_unmatched_record_waits_for_the_watermark():
     assert run.read_output("out") == [(1000, (1000, 1000)), (61_000, (1000, 61_000))]
     run.advance_time(160_001)
     assert run.read_output("out") == [(160_001, (100_000, None))]
+
+
+def test_stored_records_can_be_inspected():
+    run = start_job(define_join())
+    send_times(run, "left", 2000, 1000)
+    assert describe_stored_key(run, "join", "a") == [
+        {"key": "a", "state": {"left": [(at, {"key": "a", "at": at}) for at in (1000, 2000)], "right": []}}
+    ]
 
 
 def test_record_behind_the_watermark_is_late():

@@ -13,6 +13,7 @@ from streamscale.errors import InvalidInputError
 from streamscale.submission.key_signatures import build_job_graph
 from streamscale.testing import start_job
 from tests.support.event_traffic import MAX_DELAY_S, generate_rows
+from tests.support.stored_keys import describe_stored_key
 from tests.support.tracked_run import TrackedRun
 from tests.support.workers import BoundedListSource, ListSource
 
@@ -95,6 +96,7 @@ def test_deleted_row_is_absent_and_result_cannot_change_a_row():
     run = start_job(define_lookup(is_deleted=lambda row: row["price"] is None))
     run.send("prices", [{"item": 7, "price": 1}, {"item": 7, "price": 2}])
     assert look_up(run, 7, 1, 2) == [2, 2] and look_up(run, "7", 1) == [2]
+    assert describe_stored_key(run, "prices-rows", "7") == [{"key": "7", "state": {"item": 7, "price": 2}}]
     run.send("prices", [{"item": 7, "price": None}])
     assert look_up(run, 7, 3) == [None]
 
@@ -104,6 +106,7 @@ def test_record_before_the_history_is_an_error():
     run.advance_processing_time(10**6)
     run.send("prices", [{"item": "a", "price": time_s, "at": time_s} for time_s in (20, 10, 150)])
     assert look_up(run, "a", 19, 20, 149, 150) == [20, 20, 150]
+    assert [time_ms for time_ms, _ in describe_stored_key(run, "prices-rows", "a")[0]["state"]] == [20_000, 150_000]
     (letter,) = run.read_dead_letters()
     assert "no longer has the row of key 'a' at 19000 ms" in letter.reason
 
@@ -127,6 +130,15 @@ def test_invalid_table_is_refused():
     stream = Job("job").source("orders", ListSource({}))
     with pytest.raises(InvalidInputError, match="expected a table of this job"):
         stream.lookup("lookup", stream, result=max)
+
+
+def test_changed_key_of_a_table_is_detected():
+    def describe_key(key):
+        (job := Job("job")).table("table", ListSource({}), key=key)
+        return build_job_graph(job).operators_by_name["table-rows"].keys
+
+    assert describe_key("item") and describe_key("item") == describe_key("item") != describe_key("code")
+    assert describe_key(lambda row: row["a"] + 1) != describe_key(lambda row: row["a"] + 2)
 
 
 def test_lookup_changes_only_the_keys_that_read_its_row():

@@ -12,8 +12,10 @@ from streamscale.checkpoint.references import SegmentRef
 from streamscale.engine.collections.elements import Collection
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import BYTES_TYPE, BatchState, open_state
+from streamscale.engine.operators.joins import JoinOperator
 from streamscale.engine.operators.key_states import KeyContext, StateType, open_key_states
 from streamscale.engine.operators.step import OperatorStep
+from streamscale.engine.operators.tables import TableOperator
 from streamscale.engine.operators.window import WindowOperator
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.store import StateStore
@@ -79,6 +81,8 @@ def _list_window_ends_ms(operator: WindowOperator) -> Array:
 
 
 def _describe_entries(operator: StatefulOperator, state: BatchState) -> list[dict[str, Any]]:
+    if isinstance(operator, TableOperator):
+        return [{"state": each} for each in operator.list_rows(state)]
     state_type: StateType | None = getattr(operator, "state_type", None)
     if state_type is None:
         columns = {
@@ -89,6 +93,8 @@ def _describe_entries(operator: StatefulOperator, state: BatchState) -> list[dic
         return [{"state": {name: values[index] for name, values in columns.items()}} for index in range(len(state))]
     step = OperatorStep(0, EpochWatermark(), lambda *_: None, lambda: None)
     with open_key_states(state_type, state, "fail", step) as states:
+        if isinstance(operator, JoinOperator):
+            return [{"state": operator.list_records(context)} for context in states.contexts]
         return [_describe_context(context, state_type) for context in states.contexts]
 
 

@@ -16,6 +16,7 @@ from streamscale.engine.operators.deferred_results import DeferredResultOperator
 from streamscale.engine.operators.held_records import decode_held_record, encode_held_record
 from streamscale.engine.operators.key_states import KeyContext, RecordFunction, StateType, open_tree
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
+from streamscale.graph.watermark import END_OF_TIME_MS
 from streamscale.records.batch import Array
 from streamscale.records.ordering import OrderedBatch
 
@@ -57,6 +58,16 @@ class JoinOperator(DeferredResultOperator):
 
     def describe_state(self) -> list[str]:
         return [f"{'left' if self._is_left_join else 'inner'} join within {self._lower_ms} to {self._upper_ms} ms"]
+
+    def list_records(self, context: KeyContext[Any]) -> dict[str, list[tuple[int, Any]]]:
+        """Return a key's stored records with their event times, by side."""
+        return {
+            side: [
+                (_decode_time_ms(subkey), decode_held_record(content))
+                for subkey, content in _list_entries(open_tree(context), prefix, -END_OF_TIME_MS, END_OF_TIME_MS)
+            ]
+            for side, prefix in (("left", _LEFT), ("right", _RIGHT))
+        }
 
     def _compute_closing_times_ms(self, times_ms: Array) -> Array:
         return times_ms + 1

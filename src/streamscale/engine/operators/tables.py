@@ -59,11 +59,19 @@ class TableOperator(StatefulOperator):
     def describe_state(self) -> list[str]:
         return ["table" if self._history_ms is None else "table with versions"]
 
+    def list_rows(self, state: BatchState) -> list[Any]:
+        """Return each key's row or, with history_ms, its rows with their event times."""
+        versions = [
+            [(time_ms, content and decode_held_record(content)) for time_ms, content in each if content != _EXPIRED]
+            for each in _read_versions(state)
+        ]
+        return versions if self._history_ms is not None else [each and each[0][1] for each in versions]
+
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> None:
         contents = call_per_record(self._encode_row, records, step, "fail")
         times_ms = records.batch.times_ms
         with open_state(self, records.batch.keys) as state:
-            versions = [_decode_versions(each) if each else [] for each in state[VALUE_COLUMN]]
+            versions = _read_versions(state)
             for key_index, time_ms, content in zip(
                 state.key_indexes.tolist(), times_ms.tolist(), contents, strict=True
             ):
@@ -93,7 +101,7 @@ class TableOperator(StatefulOperator):
     def _expire_versions(self, limit_ms: int) -> None:
         if len(rows := self.store.open_due_index(DUE_COLUMN).find_rows(Watermark(limit_ms))):
             with open_rows(self, rows) as state:
-                versions = [_remove_versions(_decode_versions(each), limit_ms) for each in state[VALUE_COLUMN]]
+                versions = [_remove_versions(each, limit_ms) for each in _read_versions(state)]
                 self._write_versions(state, versions)
 
     def _write_versions(self, state: BatchState, versions: list[_Versions]) -> None:
@@ -151,6 +159,10 @@ class LookupOperator(Operator):
         step.save_input(records, self.on_error)
         results = call_per_record(enrich_record, records, step, self.on_error, copy_result)
         return build_output(records, results, "map", step, self.on_error)
+
+
+def _read_versions(state: BatchState) -> list[_Versions]:
+    return [_decode_versions(each) if each else [] for each in state[VALUE_COLUMN]]
 
 
 def _find_expiry_ms(versions: _Versions) -> int:
