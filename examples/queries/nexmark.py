@@ -79,22 +79,20 @@ def select_winners():
 def count_distinct(bids, name):
     """Count the bidders and the auctions of each key: in total, and in three ranges of prices."""
 
-    def update_counts(bid, context):
-        price_rank = 1 if bid["price"] < 10_000 else 2 if bid["price"] < 1_000_000 else 3
+    def list_new_counters(bid, context):
+        price_bit = 2 if bid["price"] < 10_000 else 4 if bid["price"] < 1_000_000 else 8
         for field in ("bidder", "auction"):
-            for counter in (f"{field[0]}0", f"{field[0]}{price_rank}"):
-                if (counter, bid[field]) not in context.state:
-                    context.state[counter, bid[field]] = 1
-                    context.state["count", COUNTERS.index(counter)] = get_count(context, counter) + 1
-        yield {"group": context.key} | {counter: get_count(context, counter) for counter in COUNTERS}
+            if not (seen_bits := context.state.get((field, bid[field]), 0)) & price_bit:
+                context.state[field, bid[field]] = seen_bits | price_bit
+                yield from [f"{field[0]}0"] * (not seen_bits) + [f"{field[0]}{price_bit.bit_length() - 1}"]
 
-    def get_count(context, counter):
-        return context.state.get(("count", COUNTERS.index(counter)), 0)
+    def update_counts(counter, context):
+        context.state = context.state or {f"{letter}{rank}": 0 for letter in "ba" for rank in range(4)}
+        context.state[counter] += 1
+        yield {"group": context.key} | context.state
 
-    return bids.process(name, update_counts, state=MapState[tuple[str, int], int], ttl_s=2 * DAY_S)
-
-
-COUNTERS = [f"{letter}{rank}" for letter in "ba" for rank in range(4)]
+    counters = bids.process(f"{name}-seen", list_new_counters, state=MapState[tuple[str, int], int], ttl_s=2 * DAY_S)
+    return counters.process(name, update_counts, state=dict[str, int], ttl_s=2 * DAY_S)
 
 
 def build_q0():
