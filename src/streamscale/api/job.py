@@ -359,7 +359,7 @@ class Stream:
             )
         if how not in get_args(JoinType):
             raise InvalidInputError(f"how of join {name!r} is {how!r}; expected 'inner' or 'left'")
-        operator = JoinOperator(name, convert_interval(f"within_s of join {name!r}", within_s), how, result, on_error)
+        operator = JoinOperator(convert_interval(f"within_s of join {name!r}", within_s), how, result, on_error)
         stream = self.union(right._replace_inputs(is_right_side=True))
         if untimed := stream._list_untimed_sources():
             raise InvalidInputError(f"join {name!r} needs event times, but source {untimed[0]!r} has no time option")

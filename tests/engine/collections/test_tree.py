@@ -61,7 +61,10 @@ def test_ranges_are_listed_and_trimmed_with_and_without_pages(seed, entry_count)
         assert tree.list_entries(low, high) == sorted(item for item in expected.items() if low <= item[0] < high)
         expected = {subkey: value for subkey, value in expected.items() if not low <= subkey < high}
         following = min([subkey for subkey in expected if subkey >= high], default=b"")
-        assert tree.trim_range(low, high).partition(b"\0")[0] == following
+        assert tree.find_subkey(high) == following
+        tree.delete_range(low, high)
+        has_range = any(subkey.startswith(low[:1]) and subkey < high for subkey in expected)
+        assert tree.may_have_range(low[:1], high) == (has_range or tree.header.height > 0)
         assert tree.list_entries(b"\1", b"\xff") == sorted(expected.items())
 
 

@@ -61,7 +61,7 @@ def run_joins(start_workers, left_rows, right_rows, seed):
     return TrackedRun(start_workers(build_job, range(1, 4), seed), [5, 40]).run_until_drained()
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(3))
 def test_output_equals_the_reference_through_rescales_shifts_and_crashes(start_workers, seed):
     left_rows, right_rows = generate_rows(seed, 200), generate_rows(seed + 100, 200)
     right_rows = sorted(right_rows + left_rows[::10], key=lambda row: row[1])
@@ -123,8 +123,9 @@ def test_record_behind_the_watermark_is_late():
     assert [each.record["at"] for each in run.read_dead_letters()] == [4999]
 
 
-def test_watermark_removes_all_state():
-    run = start_job(define_join(how="left"))
+@pytest.mark.parametrize("how", ["inner", "left"])
+def test_watermark_removes_all_state(how):
+    run = start_job(define_join(how=how))
     for side in ("left", "right"):
         run.send(side, [{"key": index % 3, "at": index * 100_000, "padding": "x" * 500} for index in range(300)])
     store = run._worker._environment.stores[2]

@@ -1,6 +1,7 @@
 """The pages of a batch's keys. Each is the value of an auxiliary row, which is stored and moved like any other."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from functools import cached_property
 
 import numpy as np
@@ -25,6 +26,16 @@ class PageStoreError(BaseException):
 
     def __init__(self, cause: BaseException) -> None:
         self.cause = cause
+
+
+@contextmanager
+def unwrap_page_errors() -> Iterator[None]:
+    """Raise the cause of a PageStoreError, once that has left the job's functions."""
+    try:
+        yield
+    except PageStoreError as error:
+        error.__cause__ = error.__context__ = None  # It becomes the context of its cause.
+        raise error.cause from error.cause.__cause__
 
 
 class PageCache:

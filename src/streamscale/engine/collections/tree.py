@@ -122,6 +122,12 @@ class PageTree:
     def delete_range(self, low: bytes, high: bytes) -> None:
         """Delete the subkeys from low to below high, without reading the leaves between those of the two bounds."""
         header = self.header
+        if not header.height and len(header.root) <= MAX_PAGE_BYTES:
+            entries = header.root.split(_SEPARATOR)
+            start = bisect_left(entries, low, 1, len(entries) - 1)
+            del entries[start : bisect_left(entries, high, start, len(entries) - 1)]
+            header.root = _SEPARATOR.join(entries)
+            return
         self._low = self._high = self._leaf = b""
         root = self._rewrite_node(header.root, header.height, low, high, b"", _ABOVE_ALL)
         while len(root) > MAX_PAGE_BYTES and len(pieces := _split_page(root, header.height, low)) > 1:
@@ -154,9 +160,19 @@ class PageTree:
             else:
                 low, high = (low, leaf_low) if reverse else (leaf_high, high)
 
-    def lacks_prefix(self, prefix: bytes) -> bool:
-        """Return True only if no subkey starts with prefix. It is fast, and always False for a tree with pages."""
-        return not self.header.height and _SEPARATOR + prefix not in self.header.root
+    def may_have_range(self, prefix: bytes, high: bytes = _ABOVE_ALL) -> bool:
+        """Return False only if no subkey below high starts with prefix. It is fast, and True for a tree with pages."""
+        if self.header.height:
+            return True
+        start = (root := self.header.root).find(_SEPARATOR + prefix) + 1
+        return start > 0 and root[start : start + len(high)] < high
+
+    def find_subkey(self, low: bytes) -> bytes:
+        """Return the first subkey from low on, or b"" if there is none."""
+        if self.header.height:
+            return next(self.iterate_entries(low, _ABOVE_ALL), (b"",))[0]
+        entries = self.header.root.split(_SEPARATOR)
+        return entries[bisect_left(entries, low, 1, len(entries) - 1)].partition(b"\0")[0]
 
     def list_entries(self, low: bytes, high: bytes) -> list[tuple[bytes, bytes]]:
         """Return what iterate_entries yields, in half the time for a tree without pages."""
@@ -168,17 +184,6 @@ class PageTree:
             subkey, _, value = entry.partition(b"\0")
             pairs.append((subkey, _unescape_value(value) if _ESCAPE_CODE in value else value))
         return pairs
-
-    def trim_range(self, low: bytes, high: bytes) -> bytes:
-        """Like delete_range. Return a byte string that starts with the next subkey, or b"" if there is none."""
-        if self.header.height:
-            self.delete_range(low, high)
-            return next(self.iterate_entries(high, _ABOVE_ALL), (b"",))[0]
-        entries = self.header.root.split(_SEPARATOR)
-        start = bisect_left(entries, low, 1, len(entries) - 1)
-        del entries[start : bisect_left(entries, high, start, len(entries) - 1)]
-        self.header.root = _SEPARATOR.join(entries)
-        return entries[start]
 
     def list_child_addresses(self) -> list[int]:
         """Return the pages directly below the root."""

@@ -81,6 +81,8 @@ def _list_window_ends_ms(operator: WindowOperator) -> Array:
 
 
 def _describe_entries(operator: StatefulOperator, state: BatchState) -> list[dict[str, Any]]:
+    if isinstance(operator, JoinOperator):
+        return [{"state": each} for each in operator.list_records(state)]
     if isinstance(operator, TableOperator):
         return [{"state": each} for each in operator.list_rows(state)]
     state_type: StateType | None = getattr(operator, "state_type", None)
@@ -93,8 +95,6 @@ def _describe_entries(operator: StatefulOperator, state: BatchState) -> list[dic
         return [{"state": {name: values[index] for name, values in columns.items()}} for index in range(len(state))]
     step = OperatorStep(0, EpochWatermark(), lambda *_: None, lambda: None)
     with open_key_states(state_type, state, "fail", step) as states:
-        if isinstance(operator, JoinOperator):
-            return [{"state": operator.list_records(context)} for context in states.contexts]
         return [_describe_context(context, state_type) for context in states.contexts]
 
 

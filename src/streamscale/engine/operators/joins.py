@@ -2,163 +2,210 @@
 
 A key's PageTree has the records of both sides and, for a left join, an empty entry for each left record without a
 match. A subkey is the prefix of its range, the event time in fixed width, and the record's number within the key.
+KeyHeader.first_index is the latest number, and KeyHeader.timer_ms the time at which all records have expired.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, Literal
 
 import numpy as np
 
-from streamscale.engine.collections.maps import MapState
-from streamscale.engine.collections.subkeys import encode_integer
-from streamscale.engine.collections.tree import PageTree
-from streamscale.engine.operators.deferred_results import DeferredResultOperator
+from streamscale.engine.collections.pages import unwrap_page_errors
+from streamscale.engine.collections.tree import EMPTY_PAGE, KeyHeader, PageTree
+from streamscale.engine.operators.batch_state import (
+    DUE_COLUMN,
+    TIMER_SCHEMA,
+    BatchState,
+    open_pages,
+    open_rows,
+    open_state,
+)
+from streamscale.engine.operators.deferred_results import build_results, select_timely_records
 from streamscale.engine.operators.held_records import decode_held_record, encode_held_record
-from streamscale.engine.operators.key_states import KeyContext, RecordFunction, StateType, open_tree
+from streamscale.engine.operators.key_states import decode_key_header, encode_key_header
+from streamscale.engine.operators.stateless import order_emitted
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
+from streamscale.engine.operators.timed import TimedOperator
+from streamscale.engine.operators.value_codec import VALUE_COLUMN, VALUE_SCHEMA
+from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.watermark import END_OF_TIME_MS
-from streamscale.records.batch import Array
-from streamscale.records.ordering import OrderedBatch
+from streamscale.records.batch import Array, Batch, Key
+from streamscale.records.ordering import OrderedBatch, order_fired_records
 
 JoinType = Literal["inner", "left"]
 
 # Stored state depends on these.
 _LEFT, _RIGHT, _UNMATCHED = b"l", b"r", b"u"
-_TIME_OFFSET_MS, _TIME_DIGIT_COUNT = 1 << 62, 16
-# Expired records stay for up to this fraction of the interval, so that one timer removes many.
-_EXPIRY_DELAY_FRACTION = 1 / 2
-_MIN_EXPIRY_DELAY_MS = 1000
+_TIME_OFFSET_MS, _TIME_DIGIT_COUNT = 1 << 63, 16
+_BOUND_FORMAT, _SUBKEY_FORMAT = b"%b%016x", b"%b%016x%012x"
+_MIN_EXPIRY_DELAY_MS = 10_000
 
-_Pair = tuple[int, bytes, bytes | None]  # the event time of the result, and the left and the right record
+_Pair = tuple[bytes, bytes | None]  # the left and the right record
 
 
-class JoinOperator(DeferredResultOperator):
-    """A record is late once the watermark has passed it. Any other record finds all of its earlier matches stored."""
+class JoinOperator(TimedOperator):
+    """A record is late once the watermark has passed it, so any other finds all of its earlier matches stored.
 
-    _late_reason = "the join's watermark passed it at"
+    For the same reason, no record matches one that has expired. Expiry can therefore follow an epoch's records.
+    """
 
     def __init__(
-        self,
-        name: str,
-        bounds_ms: tuple[int, int],
-        how: JoinType,
-        result: Callable[[Any, Any], Any],
-        on_error: ErrorPolicy,
+        self, bounds_ms: tuple[int, int], how: JoinType, result: Callable[[Any, Any], Any], on_error: ErrorPolicy
     ) -> None:
-        state_type = StateType(MapState[bytes, bytes], name, has_timers=True)
-        super().__init__(self._add_left, state_type, on_error, None)
-        self._on_timer = self._expire_records
+        self.schema, self.on_error = VALUE_SCHEMA | TIMER_SCHEMA, on_error
         self._lower_ms, self._upper_ms = bounds_ms
         self._is_left_join, self._result = how == "left", result
         # From a record's time to the first watermark at which every record that matches it would be late.
         self._lifetimes_ms = {_LEFT: max(0, self._upper_ms) + 1, _RIGHT: max(0, -self._lower_ms) + 1}
-        self._expiry_delay_ms = max(
-            _MIN_EXPIRY_DELAY_MS, int(max(self._lifetimes_ms.values()) * _EXPIRY_DELAY_FRACTION)
-        )
+        self._expiry_delay_ms = max(_MIN_EXPIRY_DELAY_MS, 2 * max(self._lifetimes_ms.values()))  # the longest
 
     def describe_state(self) -> list[str]:
         return [f"{'left' if self._is_left_join else 'inner'} join within {self._lower_ms} to {self._upper_ms} ms"]
 
-    def list_records(self, context: KeyContext[Any]) -> dict[str, list[tuple[int, Any]]]:
-        """Return a key's stored records with their event times, by side."""
-        return {
-            side: [
-                (_decode_time_ms(subkey), decode_held_record(content))
-                for subkey, content in _list_entries(open_tree(context), prefix, -END_OF_TIME_MS, END_OF_TIME_MS)
-            ]
-            for side, prefix in (("left", _LEFT), ("right", _RIGHT))
-        }
+    def list_records(self, state: BatchState) -> list[dict[str, list[tuple[int, Any]]]]:
+        """Return each key's stored records with their event times, by side."""
+        return [
+            {
+                side: [
+                    (_decode_time_ms(subkey), decode_held_record(content))
+                    for subkey, content in tree.list_entries(prefix, _encode_bound(prefix, END_OF_TIME_MS))
+                ]
+                for side, prefix in (("left", _LEFT), ("right", _RIGHT))
+            }
+            for tree in _read_trees(state)[0]
+        ]
 
-    def _compute_closing_times_ms(self, times_ms: Array) -> Array:
-        return times_ms + 1
+    def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
+        if not (records := select_timely_records(records, 1, "the join's watermark passed it at", step)):
+            return records
+        with open_state(self, records.batch.keys) as state, self._open_trees(state, step) as trees:
+            bounds = self._encode_expiry_bounds(step.watermark.previous_ms - 1)
+            for key_index in np.flatnonzero(~state.is_new).tolist():
+                _trim_tree(trees[key_index], bounds)
+            indexes, times_ms, pairs = self._add_records(
+                records, [trees[each] for each in state.key_indexes.tolist()], step
+            )
+        arguments = order_emitted(records, indexes, pairs, step)
+        arguments.remove_join_sides()
+        arguments.batch.times_ms = np.maximum(arguments.batch.times_ms, np.array(times_ms, np.int64))
+        return self._build_results(arguments, step)
 
-    def _list_functions(self, records: OrderedBatch, step: OperatorStep) -> list[RecordFunction[Any]]:
-        functions = self._add_left, self._add_right
-        return [functions[side] for side in records.get_join_sides().tolist()]
+    def _add_records(
+        self, records: OrderedBatch, trees: list[PageTree], step: OperatorStep
+    ) -> tuple[list[int], list[int], list[_Pair]]:
+        """Return, for each pair, the index of the record that arrived last, the time of the other one, and the pair."""
+        indexes, times_ms, pairs = list[int](), list[int](), list[_Pair]()
+        # By side: its prefix and lifetime, and the prefix and the range of times of its matches.
+        sides = (
+            (_LEFT, self._lifetimes_ms[_LEFT], _RIGHT, self._lower_ms, self._upper_ms + 1),
+            (_RIGHT, self._lifetimes_ms[_RIGHT], _LEFT, -self._upper_ms, 1 - self._lower_ms),
+        )
+        columns = records.batch.to_records(), records.batch.times_ms.tolist(), records.get_join_sides().tolist()
+        for index, (tree, record, time_ms, is_right) in step.track_progress(zip(trees, *columns, strict=True)):
+            prefix, lifetime_ms, other, start_ms, end_ms = sides[is_right]
+            header, content, position = tree.header, encode_held_record(record), time_ms + _TIME_OFFSET_MS
+            matches = None
+            if tree.may_have_range(other):
+                low, high = _BOUND_FORMAT % (other, position + start_ms), _BOUND_FORMAT % (other, position + end_ms)
+                for subkey, stored in (matches := tree.list_entries(low, high)):
+                    indexes.append(index)
+                    times_ms.append(_decode_time_ms(subkey))
+                    pairs.append((stored, content) if is_right else (content, stored))
+                if matches and is_right and self._is_left_join:
+                    tree.delete_range(_UNMATCHED + low[1:], _UNMATCHED + high[1:])
+            header.first_index += 1
+            tree.put_value(subkey := _SUBKEY_FORMAT % (prefix, position, header.first_index), content)
+            if self._is_left_join and not (is_right or matches):
+                tree.put_value(_UNMATCHED + subkey[1:], b"")
+            if header.timer_ms is None or header.timer_ms < time_ms + lifetime_ms:
+                header.timer_ms = time_ms + lifetime_ms
+        return indexes, times_ms, pairs
 
-    def _add_left(self, record: Any, context: KeyContext[Any]) -> list[_Pair] | None:
-        tree, time_ms, content = open_tree(context), context.time_ms, encode_held_record(record)
-        matches = _list_entries(tree, _RIGHT, time_ms + self._lower_ms, time_ms + self._upper_ms)
-        subkey = self._store_record(context, tree, _LEFT, content)
-        if matches:
-            return [(max(time_ms, _decode_time_ms(each)), content, right) for each, right in matches]
-        if self._is_left_join:
-            tree.put_value(_UNMATCHED + subkey[1:], b"")
-            _advance_timer(context, time_ms + self._lifetimes_ms[_LEFT])
-        return None
+    def _fire_rows(self, rows: Array, step: OperatorStep) -> OrderedBatch:
+        watermark, lifetime_ms = step.watermark.current, self._lifetimes_ms[_LEFT]
+        timers: dict[tuple[Key, int], int] = {}  # the index of each key and time at which records have no match
+        indexes, pairs = list[int](), list[_Pair]()
+        with open_rows(self, rows) as state, self._open_trees(state, step) as trees:
+            is_covered = watermark.select_covered(np.array(watermark.time_ms), hash_keys(state.keys)[0]).tolist()
+            limits_ms = watermark.time_ms - 1, watermark.time_ms
+            bounds = list(map(self._encode_expiry_bounds, limits_ms))
+            for key_index, (key, tree) in step.track_progress(zip(state.keys.tolist(), trees, strict=True)):
+                if self._is_left_join:
+                    end = _encode_bound(_UNMATCHED, limits_ms[is_covered[key_index]] - lifetime_ms + 1)
+                    for subkey, _ in tree.list_entries(_UNMATCHED, end):
+                        indexes.append(timers.setdefault((key, _decode_time_ms(subkey) + lifetime_ms), len(timers)))
+                        pairs.append((tree.get_value(_LEFT + subkey[1:]) or b"", None))
+                    tree.delete_range(_UNMATCHED, end)
+                _trim_tree(tree, bounds[is_covered[key_index]])
+        step.fired_count += max(len(rows), len(timers))
+        batch = Batch.from_columns([key for key, _ in timers], [time_ms for _, time_ms in timers])
+        fired = order_fired_records(batch, step.operator_index)
+        return self._build_results(order_emitted(fired, indexes, pairs, step), step)
 
-    def _add_right(self, record: Any, context: KeyContext[Any]) -> list[_Pair] | None:
-        tree, time_ms, content = open_tree(context), context.time_ms, encode_held_record(record)
-        first_ms, last_ms = time_ms - self._upper_ms, time_ms - self._lower_ms
-        matches = _list_entries(tree, _LEFT, first_ms, last_ms)
-        self._store_record(context, tree, _RIGHT, content)
-        if not matches:
-            return None
-        if self._is_left_join:
-            tree.trim_range(_encode_bound(_UNMATCHED, first_ms), _encode_bound(_UNMATCHED, last_ms + 1))
-        return [(max(time_ms, _decode_time_ms(each)), left, content) for each, left in matches]
+    @contextmanager
+    def _open_trees(self, state: BatchState, step: OperatorStep) -> Iterator[list[PageTree]]:
+        """Store the trees of the keys after the block, and delete the empty ones."""
+        with unwrap_page_errors():
+            trees, flush_pages = _read_trees(state)
+            yield trees
+            due_times_ms = [self._find_due_ms(tree, step.watermark.previous_ms) for tree in trees]
+            for tree in trees:
+                tree.commit_changes()
+            state[VALUE_COLUMN] = [encode_key_header(tree.header) for tree in trees]
+            state[DUE_COLUMN] = due_times_ms
+            state.delete(np.array([tree.header.root == EMPTY_PAGE for tree in trees], bool))
+            flush_pages()
 
-    def _store_record(self, context: KeyContext[Any], tree: PageTree, prefix: bytes, content: bytes) -> bytes:
-        """Return its subkey. KeyHeader.first_index numbers the records."""
-        tree.header.first_index += 1
-        subkey = _encode_bound(prefix, context.time_ms) + encode_integer(tree.header.first_index)
-        tree.put_value(subkey, content)
-        _advance_timer(context, context.time_ms + self._lifetimes_ms[prefix] + self._expiry_delay_ms)
-        return subkey
+    def _find_due_ms(self, tree: PageTree, watermark_ms: int) -> int:
+        """A key's records are trimmed whenever it is read, so usually only its last expiry needs a timer."""
+        due_ms = tree.header.timer_ms or 0
+        if self._is_left_join and (subkey := tree.find_subkey(_UNMATCHED)):
+            due_ms = _decode_time_ms(subkey) + self._lifetimes_ms[_LEFT]
+        if due_ms > watermark_ms + self._expiry_delay_ms:
+            for prefix, lifetime_ms in self._lifetimes_ms.items():
+                if (subkey := tree.find_subkey(prefix)).startswith(prefix):
+                    due_ms = min(due_ms, _decode_time_ms(subkey) + lifetime_ms + self._expiry_delay_ms)
+        return due_ms
 
-    def _expire_records(self, _record: None, context: KeyContext[Any]) -> list[_Pair]:
-        tree, time_ms, pairs = open_tree(context), context.time_ms, list[_Pair]()
-        if self._is_left_join:
-            end = _encode_bound(_UNMATCHED, time_ms - self._lifetimes_ms[_LEFT] + 1)
-            for subkey, _ in tree.list_entries(_UNMATCHED, end):
-                pairs.append((time_ms, tree.get_value(_LEFT + subkey[1:]) or b"", None))
-            if (first_ms := _delete_entries(tree, _UNMATCHED, end)) is not None:
-                _advance_timer(context, first_ms + self._lifetimes_ms[_LEFT])
-        for prefix, lifetime_ms in self._lifetimes_ms.items():
-            if (
-                first_ms := _delete_entries(tree, prefix, _encode_bound(prefix, time_ms - lifetime_ms + 1))
-            ) is not None:
-                _advance_timer(context, first_ms + lifetime_ms + self._expiry_delay_ms)
-        return pairs
+    def _encode_expiry_bounds(self, watermark_ms: int) -> list[tuple[bytes, bytes]]:
+        """Return the range of each side's records that have expired at watermark_ms."""
+        return [
+            (each, _encode_bound(each, watermark_ms - lifetime_ms + 1))
+            for each, lifetime_ms in self._lifetimes_ms.items()
+        ]
 
-    def _build_results(self, arguments: OrderedBatch, step: OperatorStep) -> OrderedBatch:
+    def _build_results(self, pairs: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         def build_result(pair: _Pair) -> Any:
             return self._result(*_decode_records(pair))
 
         def describe_pair(pair: _Pair) -> dict[str, Any]:
             return dict(zip(("left", "right"), _decode_records(pair), strict=True))
 
-        arguments.remove_join_sides()
-        arguments.batch.times_ms = np.array([pair[0] for pair in arguments.batch.to_records()], np.int64)
-        return self._call_result_function(build_result, describe_pair, arguments, step)
+        return build_results(build_result, describe_pair, pairs, step, self.on_error)
+
+
+def _read_trees(state: BatchState) -> tuple[list[PageTree], Callable[[], None]]:
+    """Also return the function that stores their changed pages."""
+    pages = open_pages(state, VALUE_COLUMN, writes_early=True, is_undoable=False)
+    headers = [decode_key_header(each) if each else KeyHeader() for each in state[VALUE_COLUMN]]
+    return [PageTree(header, pages, index) for index, header in enumerate(headers)], pages.flush_pages
+
+
+def _trim_tree(tree: PageTree, bounds: list[tuple[bytes, bytes]]) -> None:
+    for prefix, end in bounds:
+        if tree.may_have_range(prefix, end):
+            tree.delete_range(prefix, end)
 
 
 def _decode_records(pair: _Pair) -> tuple[Any, Any]:
-    return decode_held_record(pair[1]), None if pair[2] is None else decode_held_record(pair[2])
+    return decode_held_record(pair[0]), None if pair[1] is None else decode_held_record(pair[1])
 
 
 def _encode_bound(prefix: bytes, time_ms: int) -> bytes:
     """The result precedes the subkeys of time_ms, and follows those of earlier times."""
-    return b"%b%016x" % (prefix, time_ms + _TIME_OFFSET_MS)
+    return _BOUND_FORMAT % (prefix, time_ms + _TIME_OFFSET_MS)
 
 
 def _decode_time_ms(subkey: bytes) -> int:
     return int(subkey[1 : 1 + _TIME_DIGIT_COUNT], 16) - _TIME_OFFSET_MS
-
-
-def _list_entries(tree: PageTree, prefix: bytes, first_ms: int, last_ms: int) -> list[tuple[bytes, bytes]]:
-    if tree.lacks_prefix(prefix):
-        return []
-    return tree.list_entries(_encode_bound(prefix, first_ms), _encode_bound(prefix, last_ms + 1))
-
-
-def _delete_entries(tree: PageTree, prefix: bytes, end: bytes) -> int | None:
-    """Delete the subkeys of prefix before end. Return the time of the first remaining one."""
-    if tree.lacks_prefix(prefix) or not (subkey := tree.trim_range(prefix, end)).startswith(prefix):
-        return None
-    return _decode_time_ms(subkey)
-
-
-def _advance_timer(context: KeyContext[Any], time_ms: int) -> None:
-    if context.timer_ms is None or time_ms < context.timer_ms:
-        context.timer_ms = time_ms

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 from streamscale.engine.collections.elements import Collection, CollectionType, is_collection_type
-from streamscale.engine.collections.pages import PageCache, PageStoreError
+from streamscale.engine.collections.pages import PageCache, unwrap_page_errors
 from streamscale.engine.collections.subkeys import PROCESSING_TIMER_PREFIX, TIMER_PREFIX
 from streamscale.engine.collections.timers import TimerSet
 from streamscale.engine.collections.tree import EMPTY_PAGE, MAX_PREFETCHED_PAGE_COUNT, KeyHeader, PageTree
@@ -69,12 +69,12 @@ class KeyContext(msgspec.Struct, Generic[State], gc=False):
     @property
     def timers(self) -> TimerSet:
         """Further event times at which on_timer runs for this key."""
-        return TimerSet(open_tree(self), TIMER_PREFIX)
+        return TimerSet(_open_tree(self), TIMER_PREFIX)
 
     @property
     def processing_timers(self) -> TimerSet:
         """The clock times at which on_processing_timer runs for this key."""
-        return TimerSet(open_tree(self), PROCESSING_TIMER_PREFIX)
+        return TimerSet(_open_tree(self), PROCESSING_TIMER_PREFIX)
 
 
 RecordFunction = Callable[[Any, KeyContext[State]], Iterable[Any] | None]
@@ -127,7 +127,7 @@ class StateType:
         def call_with_ttl(record: Any, context: KeyContext[Any]) -> Iterator[Any]:
             if (emitted := function(record, context)) is not None:
                 yield from validate_emitted(emitted)
-            header = open_tree(context).header
+            header = _open_tree(context).header
             if context.state is None:
                 header.ttl_start_ms = None
             elif header.ttl_start_ms is None or (header.ttl_start_ms < context.time_ms and not is_timer):
@@ -147,7 +147,7 @@ class StateType:
 
     def expire_state(self, _record: None, context: KeyContext[Any]) -> None:
         """Remove the state whose TTL ends at context.time_ms or before."""
-        header, limit_ms = open_tree(context).header, context.time_ms - (self.ttl_ms or 0)
+        header, limit_ms = _open_tree(context).header, context.time_ms - (self.ttl_ms or 0)
         if header.ttl_start_ms is not None and header.ttl_start_ms <= limit_ms:
             if context._collection is None:
                 context.state = header.ttl_start_ms = None
@@ -217,7 +217,7 @@ class KeyStates:
         for context in map(self.contexts.__getitem__, key_indexes) if self._type.collection else ():
             assert context._collection is not None
             context._collection.clear()
-            open_tree(context).commit_changes()
+            _open_tree(context).commit_changes()
         self._pages.flush_pages()
 
     def _encode_value(self, context: KeyContext[Any]) -> bytes:
@@ -226,12 +226,12 @@ class KeyStates:
     def _decode_context(self, context: KeyContext[Any], content: bytes) -> None:
         context._tree = None
         if content.startswith(KEY_HEADER_PREFIX):
-            header = _decode_header(content[len(KEY_HEADER_PREFIX) :])
+            header = decode_key_header(content)
             context._tree = PageTree(header, self._pages, context._key_index)
             content, context.timer_ms = header.value, header.timer_ms
         value = self._type.codec.decode_value(content) if content else None
         if self._type.collection:
-            collection = self._type.collection.create_collection(open_tree(context))
+            collection = self._type.collection.create_collection(_open_tree(context))
             context.state = context._collection = collection
             if value:
                 collection.replace_elements(value)
@@ -247,7 +247,7 @@ class KeyStates:
         if header.root == EMPTY_PAGE and header.ttl_start_ms is None and not (header.length or header.has_records):
             return value
         header.value, header.timer_ms = value, None if context.timer_ms is None else int(context.timer_ms)
-        return KEY_HEADER_PREFIX + _encode_header(header)
+        return encode_key_header(header)
 
     def _validate_timers(self, headers: list[KeyHeader]) -> None:
         if not self._type.has_timers:
@@ -268,7 +268,7 @@ class KeyStates:
 
     def _prefetch_pages(self, is_list: bool) -> None:
         """Read in one request what the batch probably needs: the ends of each list, and each small map."""
-        children = [open_tree(context).list_child_addresses() for context in self.contexts]
+        children = [_open_tree(context).list_child_addresses() for context in self.contexts]
         if is_list:
             children = [list({each[0], each[-1]}) for each in children if each]
         self._pages.prefetch_pages(
@@ -281,16 +281,21 @@ def open_key_states(
     state_type: StateType, state: BatchState, on_error: ErrorPolicy, step: OperatorStep
 ) -> Iterator[KeyStates]:
     """Use the contexts only within the block."""
-    try:
+    with unwrap_page_errors():
         start_s = time.monotonic()
         states = KeyStates(state_type, state, on_error, step)
         read_s = time.monotonic() - start_s
         yield states
         if not state_type.collection and sum(map(len, states.contents)) >= _LARGE_VALUE_BYTES * len(state):
             step.large_value_s += read_s + states.write_s
-    except PageStoreError as error:
-        error.__cause__ = error.__context__ = None  # It becomes the context of its cause.
-        raise error.cause from error.cause.__cause__
+
+
+def encode_key_header(header: KeyHeader) -> bytes:
+    return KEY_HEADER_PREFIX + _encode_header(header)
+
+
+def decode_key_header(content: bytes) -> KeyHeader:
+    return _decode_header(content[len(KEY_HEADER_PREFIX) :])
 
 
 def has_header(context: KeyContext[Any]) -> bool:
@@ -317,7 +322,7 @@ def find_processing_due_ms(context: KeyContext[Any]) -> int:
     return NO_TIMER_MS if first_ms is None else first_ms
 
 
-def open_tree(context: KeyContext[Any]) -> PageTree:
+def _open_tree(context: KeyContext[Any]) -> PageTree:
     if context._tree is None:
         context._tree = PageTree(KeyHeader(), context._pages or PageCache(), context._key_index)
     return context._tree

@@ -5,8 +5,9 @@ from types import GenericAlias
 from typing import Any
 
 from streamscale.engine.collections.elements import is_collection_type
-from streamscale.engine.operators.deferred_results import DeferredResultOperator
+from streamscale.engine.operators.deferred_results import build_results, select_timely_records
 from streamscale.engine.operators.key_states import KeyContext, StateType
+from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.window_functions import Window, WindowFunctions
 from streamscale.errors import InvalidInputError
@@ -17,8 +18,8 @@ _Session = tuple[int, int, Any]  # the time of its first record, that of its las
 _ClosedSession = tuple[Key, int, int, Any]
 
 
-class SessionOperator(DeferredResultOperator):
-    _late_reason = "its session closed at"
+class SessionOperator(TimerOperator):
+    """Its timers emit the closed sessions, to which it then applies the result function."""
 
     def __init__(self, name: str, gap_ms: int, functions: WindowFunctions, on_error: ErrorPolicy) -> None:
         if is_collection_type(functions.create_state):
@@ -31,8 +32,15 @@ class SessionOperator(DeferredResultOperator):
     def describe_state(self) -> list[str]:
         return [f"sessions with a gap of {self._gap_ms} ms"]
 
-    def _compute_closing_times_ms(self, times_ms: Array) -> Array:
-        return times_ms + self._gap_ms
+    def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
+        records = select_timely_records(records, self._gap_ms, "its session closed at", step)
+        return self._build_results(super().process_records(records, step), step) if records else records
+
+    def _fire_rows(self, rows: Array, step: OperatorStep) -> OrderedBatch:
+        return self._build_results(super()._fire_rows(rows, step), step)
+
+    def _count_final_timer(self, context: KeyContext[Any]) -> None:
+        """Each timer removes a session, so they come to an end."""
 
     def _add_record(self, record: Any, context: KeyContext[list[_Session]]) -> None:
         start_ms, end_ms, state = context.time_ms, context.time_ms + self._gap_ms, None
@@ -61,7 +69,7 @@ class SessionOperator(DeferredResultOperator):
         def describe_session(session: _ClosedSession) -> dict[str, Any]:
             return Window(*session[:3])._asdict() | {"state": session[3]}
 
-        return self._call_result_function(build_result, describe_session, arguments, step)
+        return build_results(build_result, describe_session, arguments, step, self.on_error)
 
 
 def _close_session(context: KeyContext[list[_Session]]) -> list[_ClosedSession]:

@@ -4,7 +4,8 @@ import math
 import time
 from collections.abc import Mapping
 
-from streamscale.engine.operators.deferred_results import DeferredResultOperator
+from streamscale.engine.operators.joins import JoinOperator
+from streamscale.engine.operators.sessions import SessionOperator
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.operators.timed import TimedOperator, build_due_ranges
 from streamscale.engine.operators.window import WindowOperator
@@ -54,7 +55,7 @@ def fire_due(operator: TimedOperator, epoch: Epoch, step: OperatorStep, max_part
             timer_count, span_ms = int(counts[next_index:end_index].sum()), int(last_times_ms[end_index - 1]) - input_ms
             due_count += firing_rate.estimate_fired_count(timer_count, span_ms)
     counters.due_count = due_count
-    if isinstance(operator, WindowOperator | DeferredResultOperator):
+    if isinstance(operator, WindowOperator | SessionOperator | JoinOperator):
         epoch.done.window_inputs[name] = step.window_record_count, step.late_count
     if isinstance(operator, WindowOperator):
         has_next = next_index < len(counts) and input_ms != NO_WATERMARK_MS
