@@ -137,6 +137,7 @@ class StartEpoch(Message):
     max_unread_count: int = 0
     # A worker with more work in flight sends EpochAbandoned. 0 if epochs cannot shrink, so that none is abandoned.
     max_work_s: float = 0.0
+    paused_sources: list[str] = []  # they deliver no record
     idle_rules: dict[str, IdleRule] = {}  # by source
     initial_epoch: int = 1  # the one that loads the initial state of each operator
     coordinator_time_ms: int = 0  # see Source.set_coordinator_time_ms
@@ -289,6 +290,7 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     oldest_active_epoch: int = 0
     last_active_epoch: int = 0
     has_blocked_partition: bool = False  # see Source.get_blocked_partitions
+    is_caught_up: bool = False  # whether all partitions are known, and read to their end offsets
     end_ms: int | None = None  # once a bounded source is read to its end: its latest event time
     # The following are equal in all workers.
     max_delay_ms: int = 0

@@ -159,7 +159,7 @@ class Attempt:
         context.download_pacer.announce_limit(context.attempt)
         is_steady = len(self.slots) == 1 and self.is_ready_for_rescale() and not self._is_urgent()
         is_steady = is_steady and not (self._stall_reasons or context.pacer.is_backlogged)
-        is_steady = is_steady and not self.epochs.watermarks.is_flushing
+        is_steady = is_steady and not (self.epochs.watermarks.is_flushing or self.epochs.tables.get_paused_sources())
         busy_slots = sum(context.measurements.busy_slots.values())
         schedule.update_period(context.record, busy_slots, context.nodes.count_hosted_jobs(), is_steady)
         decisions = self.shifts.decide_deferred_shifts(self.epochs.processed_epoch, self._allows_shifts(), now_s)
@@ -379,6 +379,7 @@ class Attempt:
             watermarks=watermarks,
             idle_rules=self.epochs.watermarks.get_idle_rules(),
             record_limits=record_limits,
+            paused_sources=self.epochs.tables.get_paused_sources(),
             new_partitions=self.epochs.admit_partitions() if self._allows_partitions() else {},
             allow_new_bases=self.phase.allows_bases,
             defers_compaction=context.download_pacer.is_congested,

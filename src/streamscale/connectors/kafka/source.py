@@ -319,7 +319,7 @@ class KafkaSource(JsonSource):
                 times_ms = [
                     time_ms if (time_ms := each.timestamp()[1]) >= 0 else self._clock.get_time_ms() for each in keyed
                 ]
-                block = RecordBlock(name, offsets, [], keys, times_ms, times_ms, records=[None] * len(keyed))
+                block = RecordBlock(name, offsets, [], list(keys), times_ms, times_ms, records=[None] * len(keyed))
             builder.add_block(block)
 
     def _build_block(self, name: str, messages: list[Any]) -> RecordBlock:
