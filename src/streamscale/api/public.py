@@ -11,6 +11,7 @@ from streamscale.api.connectors import (
     SourceBatch,
 )
 from streamscale.api.context import JobContext, get_context
+from streamscale.api.counters import Counter
 from streamscale.api.job import Job, Stream, Table
 from streamscale.engine.collections.lists import ListState
 from streamscale.engine.collections.maps import MapState
@@ -22,6 +23,7 @@ from streamscale.records.batch import Batch
 __all__ = [
     "Batch",
     "BatchState",
+    "Counter",
     "DeadLetter",
     "Job",
     "JobContext",

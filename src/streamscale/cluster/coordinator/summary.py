@@ -64,6 +64,7 @@ def build_summary(
         else (),
         late_shares=epochs.late_records.get_late_shares() if epochs else {},
         dead_letter_count=committed.output_counts.get(DEAD_LETTER_OUTPUT, 0),
+        counters=context.measurements.counters,
         events=context.events.get_events(now_s),
     )
 
