@@ -93,7 +93,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Sinks that are ahead, and rejected records](sink-cursors.md)
 - [A restored database silently lacked or repeated rows](sink-receipts.md)
 - [Rescales on a store with latency, and small moves](small-moves.md)
+- [A sink stalls instead of guessing](sink-repairs.md)
 - [Deleted and replaced input](source-identity.md)
+- [An input file is identified by its content](file-source-contract.md), and [the tests that contracts replaced](removed-tests-contracts.md)
 - [The state store](state-store.md)
 - [Values that read back as written, and state schemas](state-values.md)
 - [Compaction and prefetch on a store with limited bandwidth](store-bandwidth.md)

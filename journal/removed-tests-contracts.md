@@ -71,3 +71,5 @@ Tests that refill an empty table, or rewind rows that cannot be identified, now 
 | --- | --- |
 | `recreated_topic_without_the_first_and_the_last_read_offset_is_read_from_its_start`, `recreated_topic_with_a_gap_at_the_only_known_offset_is_read_from_its_start` | `log_without_any_known_message_is_refused_unless_the_topic_is_assumed` in `test_kafka_logs.py` |
 | `changed_default_keeps_a_value_that_release_0_4_stored` | `changed_default_is_refused_if_the_struct_lost_the_option_earlier` and `defaults_that_cannot_be_compared_need_acceptance` in `test_omitted_defaults.py`. **Precondition:** such a default does not depend on the host |
+
+`compaction_of_all_read_messages_is_no_recreation` now sets `assume_same_topic`.

@@ -205,7 +205,26 @@ def test_recreated_topic_that_starts_with_an_aborted_message_is_read_from_its_st
 def test_compaction_of_all_read_messages_is_no_recreation(broker):
     (log,) = broker.logs
     append_indexes(log, range(3))
-    read_indexes(job := start_job(broker))
+    read_indexes(job := start_job(broker, assume_same_topic=True))
     log.batches.clear()
     append_indexes(log, [3])
     assert read_indexes(job) == [3]
+
+
+@pytest.mark.parametrize("skip_deleted", [False, True])
+@pytest.mark.parametrize("first_offset", [0, 2])
+def test_log_without_any_known_message_is_refused_unless_the_topic_is_assumed(first_offset, skip_deleted):
+    """Compaction and a re-created topic with transaction markers give the same log."""
+    with closing(ScriptedBroker(1)) as broker:
+        append_indexes(broker.logs[0], range(3))
+        del broker.logs[0].batches[:first_offset]
+        read_indexes(job := start_job(broker, skip_deleted=skip_deleted))
+        append_indexes(log := PartitionLog(), range(10, 15))
+        log.batches = [batch for offset, batch in enumerate(log.batches) if offset not in (first_offset, 2)]
+        broker.logs[0] = log
+        for _ in range(2):
+            with pytest.raises(InputDeletedError, match="either compacted or created again"):
+                read_indexes(job)
+            job.restart()
+        job.restart(lambda: KafkaSource(broker.servers, "events", config={"log_level": 0}, assume_same_topic=True))
+        assert read_indexes(job) == [13, 14]

@@ -75,10 +75,17 @@ class _PartitionBuffer:
 class TopicFetcher:
     """The consumer interleaves partitions in one queue, so messages beyond a requested range are buffered."""
 
-    def __init__(self, topic: str, config: Mapping[str, Any], monitor: TopicMonitor, skips_deleted: bool) -> None:
+    def __init__(
+        self,
+        topic: str,
+        config: Mapping[str, Any],
+        monitor: TopicMonitor,
+        skips_deleted: bool,
+        assumes_same_topic: bool,
+    ) -> None:
         self._topic = topic
         self._monitor = monitor
-        self._skips_deleted = skips_deleted
+        self._skips_deleted, self._assumes_same_topic = skips_deleted, assumes_same_topic
         self._buffers: dict[int, _PartitionBuffer] = {}
         self._config = {**_DEFAULT_CONFIG, **config}
         self._consumer: Any = Consumer(self._config)
@@ -173,6 +180,12 @@ class TopicFetcher:
         while (unverified := self._start_probes(end_offsets)) and time.monotonic() < deadline_s:
             if result := self._prober.poll_result(_POLL_TIMEOUT_S):
                 number, is_replaced = result
+                if is_replaced is None and not self._assumes_same_topic:
+                    raise InputDeletedError(
+                        f"{self._topic}-{number} no longer has the messages that the job read last, and its brokers "
+                        "report no topic ID, so it was either compacted or created again. If it was compacted, set "
+                        "assume_same_topic=True. Otherwise submit the job with --drop-state for the source"
+                    )
                 if is_replaced:
                     self._handle_lost_position(number)
                 else:

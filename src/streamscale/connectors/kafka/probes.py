@@ -26,6 +26,7 @@ class MessageProber:
 
     def __init__(self, topic: str, config: Mapping[str, Any]) -> None:
         self.pending: dict[int, ReadHistory] = {}  # by partition number; the last message is being fetched
+        self._gap_numbers: set[int] = set()  # of the pending probes that have met a gap
         self._topic = topic
         self._config = {**config, **PROBE_CONFIG}
 
@@ -40,21 +41,27 @@ class MessageProber:
             self._consumer.incremental_assign(positions)
 
     def cancel_probe(self, number: int) -> None:
+        self._gap_numbers.discard(number)
         if self.pending.pop(number, None):
             self._consumer.incremental_unassign([TopicPartition(self._topic, number)])
 
-    def poll_result(self, timeout_s: float) -> tuple[int, bool] | None:
-        """Return the partition number of a finished probe, and whether another message has taken the offset."""
+    def poll_result(self, timeout_s: float) -> tuple[int, bool | None] | None:
+        """Return the partition number of a finished probe, and whether another message has taken the offset.
+
+        That is None if the log has a gap at the last message, and none of the earlier ones.
+        """
         message = self._consumer.poll(timeout_s) if self.pending else None
         if message is None or (history := self.pending.get(message.partition())) is None:
             return None
         if (error := message.error()) and error.code() not in _NO_MESSAGE_CODES:
             return None  # The client retries, and the fetcher's own consumer reports a lasting error.
-        self.cancel_probe(message.partition())
+        has_gap = (number := message.partition()) in self._gap_numbers or not error
+        self.cancel_probe(number)
         if not error and message.offset() == history[-1].offset:
-            return message.partition(), not history[-1].matches_message(message)
+            return number, not history[-1].matches_message(message)
         if error or len(history) == 1:
-            return message.partition(), False
+            return number, None if has_gap else False
         # Compaction and a re-created topic's transaction marker leave the same gap, so an earlier message decides.
-        self.start_probes({message.partition(): history[:-1]})
+        self.start_probes({number: history[:-1]})
+        self._gap_numbers.add(number)
         return None

@@ -47,7 +47,7 @@ class KafkaSource(JsonSource):
     instead of JSON. metadata_field names a field to add with the message's key, timestamp and headers.
     use_message_time makes the timestamp the event time. consumer_group gets a copy of the committed offsets, unless it
     is empty; by default it is streamscale-JOB. A partition is named TOPIC-NUMBER@ID, so a stored offset never applies
-    to a new topic of the same name.
+    to a new topic of the same name. Without IDs, assume_same_topic accepts a log that lacks the last messages.
     """
 
     def __init__(
@@ -61,6 +61,7 @@ class KafkaSource(JsonSource):
         decode: MessageFormat | Callable[[bytes], Any] | None = None,
         metadata_field: str | None = None,
         use_message_time: bool = False,
+        assume_same_topic: bool = False,
         consumer_group: str | None = None,
         **options: Unpack[JsonOptions],
     ) -> None:
@@ -95,7 +96,7 @@ class KafkaSource(JsonSource):
         # A deployment compares how it computes keys. A format only passes on the message's fields, as JSON does.
         self.decode_record = None if isinstance(decode, MessageFormat) else decode
         self._metadata_field = metadata_field
-        self._uses_message_time = use_message_time
+        self._uses_message_time, self._assumes_same_topic = use_message_time, assume_same_topic
         self._initial_partitions: set[str] = set()
         self._listed_count = 0  # of the last list_partitions call
         self._owned: dict[int, str] = {}  # by number, without those of a deleted topic
@@ -121,7 +122,7 @@ class KafkaSource(JsonSource):
         from streamscale.connectors.kafka.fetcher import TopicFetcher
 
         config = add_client_id(self._config, get_context().job_name)
-        return TopicFetcher(self._topic, config, self._monitor, self.skips_deleted_input)
+        return TopicFetcher(self._topic, config, self._monitor, self.skips_deleted_input, self._assumes_same_topic)
 
     @cached_property
     def _mirror(self) -> "OffsetMirror":
