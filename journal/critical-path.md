@@ -7,3 +7,4 @@
 2. The limit on cold state kept the planner from relieving workers with large values. Without it, what do the reads cost a slow lender, and does the tenth keep up? A model's answer
    depends on that cost more than on any rule of the planner.
 3. With deferred shifts, and with the default policy sizing each group by its measured cost: does the tenth stay within 5 s on at most 97 machines, and what do its rescales cost?
+4. Can one coordinator drive the full width, 3,500 workers on 176 machines, with shifts? A hundredth of the state answers that without the 79 store machines.
