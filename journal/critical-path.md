@@ -8,3 +8,4 @@
    depends on that cost more than on any rule of the planner.
 3. With deferred shifts, and with the default policy sizing each group by its measured cost: does the tenth stay within 5 s on at most 97 machines, and what do its rescales cost?
 4. Can one coordinator drive the full width, 3,500 workers on 176 machines, with shifts? A hundredth of the state answers that without the 79 store machines.
+5. Does a scale-up whose added subtasks borrow and keep their key groups leave the tenth fresh? And beside it, on machines of their own: do 4,000 jobs stay fresh with reserved cores and measured memory?
