@@ -135,6 +135,7 @@ class NodeStatus(msgspec.Struct):
     store_error: str = ""  # empty unless the node's latest probes of the checkpoint store have failed
     disk_error: str = ""  # empty unless the node's disk has stalled or failed
     is_vacating: bool = False  # the agent exits in a few seconds, so jobs leave the node after their next checkpoint
+    core_count: int = 0  # 0 if unknown
 
 
 class NodeReport(msgspec.Struct, array_like=True):

@@ -56,3 +56,13 @@ def test_hot_key_has_bounded_work_in_flight(weight):
     rate, epochs = measure_model(model)
     assert rate > 0.9 * model.weights[3].mean() / weight
     assert max(epoch.latency_s for epoch in epochs) < 4.5
+
+
+def test_longer_epochs_on_shared_cores_raise_the_capacity_of_nodes_that_stall():
+    rates = []
+    for workers_per_core in (1, 20 / 6):
+        model = WidePipelineModel(utilization=2)
+        model.pacer.configure(1.0, 8, {"events": 1}, model.weights.size, workers_per_core=workers_per_core)
+        model.mean_stalls_s[:5] = 0.05
+        rates.append(measure_model(model)[0])
+    assert rates[1] > 1.1 * rates[0]

@@ -30,6 +30,7 @@ from streamscale.cluster.node_protocol import (
     WorkersSet,
 )
 from streamscale.cluster.records import ProgramRef
+from streamscale.cluster.resource_limits import get_core_count
 from streamscale.graph.outline import GraphOutline
 from streamscale.protocol.worker import (
     Commit,
@@ -93,6 +94,7 @@ class Node:
     ) -> None:
         self.host_speed = HostSpeedMeter()
         self._node_id = node_id
+        self._core_count = get_core_count()
         self._capacity = capacity
         self._launcher = launcher
         self._tasks = tasks
@@ -125,7 +127,9 @@ class Node:
                 for name, job in self._jobs.items()
             }
         is_accepting = not (self._is_released or self._is_terminating)
-        return NodeStatus(self._capacity, self._hosted_jobs, is_accepting, self._store_monitor.error)
+        return NodeStatus(
+            self._capacity, self._hosted_jobs, is_accepting, self._store_monitor.error, core_count=self._core_count
+        )
 
     def set_released(self, is_released: bool) -> bool:
         """Return False, and change nothing, if the node cannot be released because it has workers."""

@@ -287,8 +287,15 @@ class Attempt:
         reader_counts = {source: self._worker_counts[source] for source in graph.sources}
         interval_s = context.record.checkpoint_interval_s
         subtasks_per_worker = sum(map(len, assignment.placement.values())) / len(self.slots)
+        workers_per_core = len(self.slots) / context.nodes.count_cores(self._recipients)
         context.pacer.configure(
-            interval_s, graph.depth, reader_counts, len(self.slots), subtasks_per_worker, len(self._recipients)
+            interval_s,
+            graph.depth,
+            reader_counts,
+            len(self.slots),
+            subtasks_per_worker,
+            len(self._recipients),
+            workers_per_core,
         )
         self._update_backlog()
 

@@ -105,6 +105,10 @@ class NodeTable:
         """Return the largest disk of those node_ids that are connected."""
         return max((self._nodes[key].status.capacity.disk_bytes for key in node_ids if key in self), default=math.inf)
 
+    def count_cores(self, node_ids: Iterable[str]) -> float:
+        """A node whose cores are unknown counts as unlimited."""
+        return sum([(key in self and self._nodes[key].status.core_count) or math.inf for key in node_ids])
+
     def get_min_disk_bytes(self) -> int:
         """Without a connected node, return the smallest disk of the earlier ones, or 0 if there were none."""
         sizes = (node.status.capacity.disk_bytes for node in self._nodes.values())

@@ -21,6 +21,9 @@ _MIN_SHUFFLE_READER_COUNT = 8
 # In a wide job, each subtask of a worker exchanges many messages per epoch.
 _EPOCH_LENGTH_PER_SUBTASK_S = 0.05
 _SHARED_WORKER_EPOCH_LENGTH_S = 0.25
+# An epoch takes about 20 ms of a core for each worker of a wide job, whatever its share of the records. Workers that
+# mostly wait share cores, and a node with a third of its speed must still manage that. See journal/critical-path.md.
+_EPOCH_LENGTH_PER_WORKER_AND_CORE_S = 0.06
 # An epoch takes about 0.15 ms of the coordinator's core for each node.
 EPOCH_LENGTH_PER_NODE_S = 0.00022
 # A checkpoint takes about 0.045 ms of that core for each worker, so early ones are at least this far apart.
@@ -154,6 +157,7 @@ class EpochPacer:
         worker_count: int,
         subtasks_per_worker: float = 1.0,
         node_count: int = 1,
+        workers_per_core: float = 1.0,
     ) -> None:
         """Adopt a new attempt or generation. Earlier measurements keep their ratio but lose most of their weight."""
         self._interval_s, self._reader_counts = interval_s, reader_counts
@@ -162,6 +166,10 @@ class EpochPacer:
         length_s = _EPOCH_LENGTH_PER_SUBTASK_S * subtasks_per_worker if worker_count >= _MIN_WIDE_WORKER_COUNT else 0.0
         length_s = max(_MIN_EPOCH_LENGTH_S, min(_SHARED_WORKER_EPOCH_LENGTH_S, length_s))
         self._depth = math.ceil(depth * (_MIN_EPOCH_LENGTH_S / length_s))
+        if worker_count >= _MIN_WIDE_WORKER_COUNT:
+            length_s = max(
+                length_s, min(_SHARED_WORKER_EPOCH_LENGTH_S, _EPOCH_LENGTH_PER_WORKER_AND_CORE_S * workers_per_core)
+            )
         self._deployment_length_s = max(length_s, EPOCH_LENGTH_PER_NODE_S * node_count)
         is_single_shuffle = depth == 2 and max(reader_counts.values(), default=0) >= _MIN_SHUFFLE_READER_COUNT
         narrow_parameters = _SINGLE_SHUFFLE if is_single_shuffle else _NARROW
