@@ -110,8 +110,11 @@ class TrackedRun:
         if self.random.random() < 0.7:
             return self.commit_checkpoint(shift=returns)
         self.start_epoch()
-        harness.kill_worker(self.random.choice(list(harness.workers)))
-        harness.deploy(harness.assignment)
+        self.restart_attempt()
+
+    def restart_attempt(self):
+        self.harness.kill_worker(self.random.choice(list(self.harness.workers)))
+        self.harness.deploy(self.harness.assignment)
         self._start_attempt()
 
     def _start_attempt(self):

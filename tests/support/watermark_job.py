@@ -55,7 +55,12 @@ class WatermarkJob:
         for module in (event_clock, series_times, source):
             monkeypatch.setattr(module, "time", clock)
         operators = [
-            OperatorSpec(name, "keyed" if "timers" in name else "window", tuple(Edge(each, "hash") for each in names))
+            OperatorSpec(
+                name,
+                "keyed" if "timers" in name else "window",
+                tuple(Edge(each, "hash") for each in names),
+                drops_late_records="join" in name,
+            )
             for name, names in (inputs or {"count": sources}).items()
         ]
         self.due_times_s = {operator.name: [] for operator in operators}

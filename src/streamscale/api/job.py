@@ -26,6 +26,7 @@ from streamscale.engine.operators.combining import CombineOperator, MergingWindo
 from streamscale.engine.operators.joins import JoinOperator, JoinType
 from streamscale.engine.operators.key_states import RecordFunction, State, StateType, TimerFunction
 from streamscale.engine.operators.keyed import BatchKeyedOperator, RecordKeyedOperator, TimerOperator
+from streamscale.engine.operators.sessions import SessionOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.stateless import BatchMapOperator, RecordMapOperator, ResultKind
 from streamscale.engine.operators.step import ErrorPolicy
@@ -475,6 +476,7 @@ class Stream:
             edges,
             state_signature=", ".join(signature),
             publishes=publishes,
+            drops_late_records=isinstance(implementation, SessionOperator | JoinOperator),
             holds_records=any(each is hold_record for each in record_builders),
             **bounds,
             **spec_fields,

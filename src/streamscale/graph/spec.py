@@ -69,6 +69,7 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     key_origins: tuple[tuple[str, str], ...] = ()
     # True if its state is input that it has yet to emit. False in a graph that a release before 0.5 built.
     holds_records: bool = False
+    drops_late_records: bool = False  # of a keyed operator, as every window does
     is_bounded: bool = False  # see Source.is_bounded
     table: str = ""  # of a lookup, and of the source of that table: the name of that source
 

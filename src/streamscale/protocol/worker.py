@@ -290,7 +290,7 @@ class SourceTime(msgspec.Struct, array_like=True, gc=False):
     oldest_active_epoch: int = 0
     last_active_epoch: int = 0
     has_blocked_partition: bool = False  # see Source.get_blocked_partitions
-    is_caught_up: bool = False  # whether all partitions are known, and read to their end offsets
+    is_caught_up: bool = False  # whether every record that arrived before the attempt started is read
     end_ms: int | None = None  # once a bounded source is read to its end: its latest event time
     # The following are equal in all workers.
     max_delay_ms: int = 0

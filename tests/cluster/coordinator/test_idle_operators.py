@@ -66,3 +66,10 @@ def test_window_of_an_idle_input_closes_early_only_for_a_window_below_it(create_
     job = create_job({"window": ["sparse"], "timers": ["window", "busy"]} | later_inputs)
     job.due_times_s["window"].append(10)
     assert (job.run_epochs(80, busy=0), job.due_times_s["window"]) == (job.time_s, expected)
+
+
+def test_window_of_an_idle_input_closes_early_for_a_join_below_it(create_job):
+    job = create_job({"window": ["sparse"], "join-timers": ["window", "busy"]})
+    job.due_times_s["window"].append(10)
+    job.run_epochs(80, busy=0)
+    assert (job.get_watermark_s("join-timers"), job.due_times_s["window"]) == (job.time_s, [])

@@ -154,3 +154,29 @@ def test_lookup_changes_only_the_keys_that_read_its_row():
 
     assert describe_key("item", True) == describe_key("item", False)
     assert describe_key("price", True) != describe_key("price", False)
+
+
+def test_streams_wait_while_a_new_table_may_have_more_rows_but_never_later(start_workers):
+    blocked, records = {"0": "its end is not known yet"}, [(1, 0, None)]
+
+    class BlockedSource(ListSource):
+        def get_blocked_partitions(self):
+            return blocked
+
+    def build_job():
+        table = (job := Job("job", key_groups=16)).table("table", BlockedSource({"0": [(1, 0, "row")]}))
+        job.source("events", ListSource({"0": records})).lookup("rows", table, result=lambda _, row: row).sink("out")
+        return job
+
+    run = TrackedRun(start_workers(build_job, 1), [1000])
+    for _ in range(3):
+        run.commit_checkpoint()
+    assert not run.harness.output
+    blocked.clear()
+    for _ in range(2):
+        run.commit_checkpoint()
+    blocked["0"] = "its leader is unavailable"
+    records.append((1, 0, None))
+    run.restart_attempt()
+    run.commit_checkpoint()
+    assert run.harness.output["out"] == {1: ["row", "row"]}

@@ -102,7 +102,7 @@ class SourceReader:
         self._tombstones: list[Partition] = []  # at DELETED_OFFSET, and polled only after a discovery
         self._source, self._source_index = source, source_index
         self._idle_timeout_ms = round(min(source.idle_timeout_s * 1000, MAX_MERGE_TIME_MS))
-        self._has_in_band_watermarks = False
+        self._has_in_band_watermarks, self._created_at_s = False, time.time()
         self._times = EventTimeTracker(source, source_index)
         self._merger = EventTimeMerger(
             source_index, source.idle_timeout_s, self._times.series_times, self._read_ranges, self._estimate_records
@@ -328,8 +328,9 @@ class SourceReader:
         self._reported_ms = report.active_ms
         if self._is_listing_late and report.active_ms is not None and self._discovery.reported_ms is not None:
             report.active_ms = min(report.active_ms, self._discovery.reported_ms)
-        report.is_caught_up = self._is_caught_up()
-        if report.is_caught_up and self._source.has_final_end_offsets() and self.get_unread_since_s() is None:
+        unread_since_s = self.get_unread_since_s() if self._discovery.time_s else 0.0
+        report.is_caught_up = unread_since_s is None or unread_since_s > self._created_at_s
+        if unread_since_s is None and self._source.has_final_end_offsets():
             times_ms = [each.max_time_ms for each in chain(self.partitions, self._tombstones)]
             report.end_ms = max(times_ms, default=NO_WATERMARK_MS)
         return report
@@ -379,11 +380,6 @@ class SourceReader:
         """Return the estimated number of records appended since the previous call."""
         arrived_offsets, partition.arrived_offsets = partition.arrived_offsets, 0
         return self._estimate_reported_records(arrived_offsets, partition)
-
-    def _is_caught_up(self) -> bool:
-        if not self._discovery.time_s or self._list_discoveries() or self._is_discovery_delayed or self._unavailable:
-            return False
-        return all(each.offset is not None and each.get_unread_offsets() <= 0 for each in self.partitions)
 
     def _find_max_watermark_ms(self) -> int | None:
         """A partition that this epoch cannot read holds the watermark through ReaderSteps.discovery_limit_ms."""

@@ -296,8 +296,9 @@ class WatermarkTracker:
         """Return, for each operator that is idle for one below it, the watermark of the latter's other inputs."""
         times_ms = dict.fromkeys(self._input_ends_ms, END_OF_TIME_MS)
         for name in reversed(self._schedules):
-            if name not in times_ms and self._graph.operators_by_name[name].kind != "window":
-                continue  # A flush can make records late, and only a window at or below this operator drops a result.
+            operator = self._graph.operators_by_name[name]
+            if not (name in times_ms or operator.kind == "window" or operator.drops_late_records):
+                continue  # A flush can make records late, and nothing at or below this operator drops a late result.
             for origin in self._origins[name] & self._schedules.keys():
                 time_ms = times_ms.get(name, NO_WATERMARK_MS)
                 if self._is_idle(origin, name):
