@@ -69,7 +69,7 @@ def test_window_of_an_idle_input_closes_early_only_for_a_window_below_it(create_
 
 
 def test_window_of_an_idle_input_closes_early_for_a_join_below_it(create_job):
-    job = create_job({"window": ["sparse"], "join-timers": ["window", "busy"]})
+    job = create_job({"window": ["sparse"], "join-timers": ["window", "busy"], "count": ["busy"]})
     job.due_times_s["window"].append(10)
     job.run_epochs(80, busy=0)
     assert (job.get_watermark_s("join-timers"), job.due_times_s["window"]) == (job.time_s, [])

@@ -162,6 +162,6 @@ def _create_default(record_class: Any, name: str, description: _ClassDescription
 
 def _build_error(description: _ClassDescription, cause: str) -> TypeError:
     return TypeError(
-        f"the operator holds a record of class {description[1]}, but {cause}. The record is kept: roll back, and "
-        "then add fields with defaults, remove fields and rename the class in separate versions"
+        f"a join, table or sort_by_time holds a record of class {description[1]}, but {cause}. The record is kept: "
+        "roll back, and then add fields with defaults, remove fields and rename the class in separate versions"
     )
