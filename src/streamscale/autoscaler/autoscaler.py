@@ -32,7 +32,7 @@ from streamscale.autoscaler.saved_state import SavedState, decode_state
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.autoscaler.size import JobSize, size_job
 from streamscale.autoscaler.spares import uses_spare_slots
-from streamscale.autoscaler.utilization import choose_headroom
+from streamscale.autoscaler.utilization import choose_headroom, choose_widest_headroom
 from streamscale.graph.spec import JobGraph
 
 
@@ -161,6 +161,11 @@ class JobAutoscaler:
                 now_s, size, constrain_proposal(config, size, proposal, parallelism, now_s, end_s)
             )
             decision = limit_decision(config, size, decision, parallelism, slot_limit)
+            if decision.refusal == "cluster_capacity":
+                # It would be applied once the backlog reserves less, as subtasks that only share the same slots.
+                granted = decision.get_parallelism()
+                pending = {name: min(count, granted[name]) for name, count in self._damping.pending.items()}
+                self._damping = replace(self._damping, pending=pending)
             if settings.advisory:
                 decision = convert_to_advice(decision, reserve_slots(size, Proposal(parallelism, ""), parallelism, {}))
         if decision.is_measured and not is_rescaling:
@@ -216,8 +221,11 @@ class JobAutoscaler:
         ]
         return min(sum(slots), config.settings.slot_quota or math.inf)
 
+    def get_rescale_duration_s(self) -> float:
+        return self._estimate.get_rescale_cost(self._config)[0]
+
     def get_headroom(self) -> Headroom:
-        return self._headroom
+        return choose_widest_headroom(self._headroom, self._observation)
 
     def list_holds(self, job: str) -> list[Hold]:
         """Return the slots that the job reserves for the return of incidents. job is its name."""
@@ -293,7 +301,7 @@ class JobAutoscaler:
             proposal.is_urgent,
             proposal.rebalance_groups,
             is_catching_up=size.is_catching_up,
-            headroom=self._headroom,
+            headroom=size.headroom,
         )
 
     def _add_spike(self, decision: Decision, size: JobSize) -> Decision:

@@ -12,6 +12,7 @@ from streamscale.autoscaler.external_limit import CONFIRMATION_S
 from streamscale.autoscaler.groups import GroupEstimate, Saturation
 from streamscale.autoscaler.partitions import compute_partition_skew
 from streamscale.autoscaler.samples import Observation
+from streamscale.autoscaler.utilization import choose_group_headroom
 
 ROUNDING_TOLERANCE = 1e-3
 # More skew than this stems from a key whose load is not reported, which subtasks cannot divide.
@@ -98,6 +99,7 @@ def build_capacity(
     config: JobConfig, estimate: Estimate, observation: Observation, headroom: Headroom, name: str, now_s: float
 ) -> GroupCapacity:
     graph, group, (minimum, maximum) = config.graph, estimate.groups[name], config.bounds[name]
+    headroom = choose_group_headroom(headroom, observation.speed_variation, observation.parallelism.get(name, 1))
     fixed_load, partition_count, is_repartitioned = 0.0, 0, False
     for operator in graph.groups[name].operators:
         fixed_load += estimate.operators[operator].fixed_load

@@ -12,6 +12,7 @@ from streamscale.autoscaler.external_limit import SATURATED_BUSY_FRACTION
 from streamscale.autoscaler.loads import GroupLoads, compute_loads, compute_reachable_loads
 from streamscale.autoscaler.risk import Risk
 from streamscale.autoscaler.samples import Observation
+from streamscale.autoscaler.utilization import choose_widest_headroom
 from streamscale.graph.fitting import count_subtasks_for_state
 
 # Calls of d seconds delay a subtask at utilization u by over t with a probability of exp(-2 * t * (1 - u) / u / d).
@@ -50,8 +51,10 @@ class JobSize(msgspec.Struct, frozen=True):
 def size_job(
     config: JobConfig, estimate: Estimate, observation: Observation, risk: Risk, headroom: Headroom, now_s: float
 ) -> JobSize:
-    graph, target = config.graph, headroom.target_utilization
+    graph = config.graph
     capacities = {name: build_capacity(config, estimate, observation, headroom, name, now_s) for name in graph.groups}
+    headroom = choose_widest_headroom(headroom, observation)
+    target = headroom.target_utilization
     max_loads = {name: capacity.get_max_load() for name, capacity in capacities.items()}
     demands = {
         name: forecast_demand(config, estimate, risk.sources[name], headroom, name, now_s) for name in graph.sources
@@ -74,7 +77,7 @@ def size_job(
     demand_constraint = max(demands.items(), key=lambda item: item[1].planned - rates[item[0]])[1].constraint
     groups, lead_s = {}, estimate.get_lead_s(config)
     for name, capacity in capacities.items():
-        burst_load = burst_loads.get(name, 0.0)
+        burst_load, target = burst_loads.get(name, 0.0), capacity.headroom.target_utilization
         required_load, planned_load = max(required[name], burst_load), max(planned[name], burst_load)
         constraint = "window_burst" if burst_load > planned[name] else demand_constraint
         operators = graph.groups[name].operators
@@ -92,9 +95,10 @@ def size_job(
         if drain and drain.loads[name]:
             # Catching up uses the headroom too, as far as the job has any.
             arrival_load = max(current[name], min(required[name], planned[name]))
-            drain_load = max((arrival_load + drain.loads[name]) * target / drain.saturation - planned_load, 0.0)
+            saturation = min(drain.saturation, capacity.headroom.saturation)
+            drain_load = max((arrival_load + drain.loads[name]) * target / saturation - planned_load, 0.0)
             late_load = current[name] + drain.required_share * drain.loads[name]
-            required_load = max(required_load, late_load * headroom.max_utilization / drain.saturation)
+            required_load = max(required_load, late_load * capacity.headroom.max_utilization / saturation)
             max_count = int(drain.max_ratio * max(capacity.find_unsaturated_parallelism(planned_load), 2))
             count = max(min(capacity.find_parallelism(planned_load + drain_load), max_count), steady_count)
             constraint = "backlog" if count > steady_count else constraint

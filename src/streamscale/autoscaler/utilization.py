@@ -2,11 +2,15 @@
 
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from streamscale.autoscaler.config import JobConfig
 from streamscale.autoscaler.decision import MIN_HEADROOM, Headroom
 from streamscale.autoscaler.freshness_history import FreshnessHistory
+from streamscale.autoscaler.samples import Observation
 from streamscale.autoscaler.settings import DAY_S, DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.spares import NODE_LIFETIME_DAYS
+from streamscale.autoscaler.variation import compute_usable_fraction
 from streamscale.graph.transfer import estimate_transfer_s
 
 # A job may be over its freshness target for this fraction of the time.
@@ -15,6 +19,7 @@ BUDGET_FRACTION = 0.001
 NODE_LOSS_BUDGET_SHARE = 0.25
 RETAINED_HEADROOM_SHARE = 0.65  # of the headroom for a lost node, which a rise may not use before its scale-up
 FORECAST_HEADROOM = 0.05  # below Environment.max_busy_fraction; it absorbs noise and the error of the forecast
+LOAD_NOISE = 0.6  # of a group's measured load, in multiples of the speed variation; it must not cause a scale-up
 MAX_GROWTH_PER_DAY = 3.0  # the relative slope of a daily curve's rise
 
 
@@ -40,6 +45,26 @@ def choose_headroom(config: JobConfig, history: FreshnessHistory) -> Headroom:
         _estimate_node_loss(config, history).headroom, max(saturation - target, 0.0)
     )
     return Headroom(target, reason, history.over_target_s, budget_s, saturation, loss_margin)
+
+
+def choose_group_headroom(headroom: Headroom, speed_variation: float, parallelism: int) -> Headroom:
+    """Return the job's headroom, unless slow periods of its nodes would then saturate a group of that width."""
+    fraction, target = compute_usable_fraction(speed_variation, parallelism), headroom.target_utilization
+    if fraction == 1:
+        return headroom
+    saturation = headroom.saturation
+    max_target = fraction * max(target, saturation - FORECAST_HEADROOM)
+    max_target *= 1 - LOAD_NOISE * min(speed_variation, 1 - fraction)
+    if max_target < target:
+        reason = f"The speed of its nodes varies by {speed_variation:.0%}."
+        headroom = replace(headroom, target_utilization=round(max_target, 2), reason=reason)
+    return replace(headroom, max_busy_fraction=fraction * saturation)
+
+
+def choose_widest_headroom(headroom: Headroom, observation: Observation) -> Headroom:
+    """Return the headroom of the job's widest group, which stands for the job."""
+    variation = observation.speed_variation
+    return choose_group_headroom(headroom, variation, max(observation.parallelism.values())) if variation else headroom
 
 
 def compute_recoverable_utilization(config: JobConfig, history: FreshnessHistory) -> tuple[float, str]:

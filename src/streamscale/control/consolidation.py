@@ -74,7 +74,7 @@ class SurplusObserver:
     def _can_move(self, cycle: Cycle, job: ManagedJob) -> bool:
         return (
             cycle.now_s >= self._retry_at_s.get(job, cycle.now_s)
-            and cycle.is_movable(job)
+            and cycle.may_optimize(job)
             and job.is_measured
             and not job.hot_subtasks.outdated_groups
             and job.decision is not None

@@ -151,6 +151,10 @@ class Cycle:
         name = job.view.name
         return job.can_rescale(self.now_s, is_drain) and name not in self.pending and name not in self.accepted
 
+    def may_optimize(self, job: ManagedJob) -> bool:
+        """Return whether job may be moved although it could stay. A paused job only leaves a node that it must."""
+        return self.is_movable(job) and not job.view.settings.paused
+
     def is_ready(self, weighted: WeightedPlacement) -> bool:
         nodes = [self.ledger.nodes.get(node_id) for node_id in weighted.layout.node_ids]
         return all(node and node.is_ready and not node.is_cordoned for node in nodes)

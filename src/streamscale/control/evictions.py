@@ -1,6 +1,8 @@
 """Proposes moves off nodes that are lost, draining, slow, or out of disk or memory."""
 
+from collections import defaultdict
 from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 from streamscale.control.cycle import Cycle, Move
 from streamscale.control.horizons import Horizons
@@ -8,11 +10,19 @@ from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import reconcile_moves
 from streamscale.graph.assignment import get_node_ids, get_slot_shares
 from streamscale.graph.fitting import DISK_FILL_LIMIT, DISK_OVERLOAD_LIMIT
+from streamscale.scheduler.demand import get_total_slots
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, LedgerNode
+from streamscale.scheduler.objective import price_rescale
 
 MAX_REPLACED_NODE_FRACTION = 0.05  # of the nodes, that are given up as slow at one time
 # Of a node's memory. Reservations have a margin, so its agent kills no worker before they exceed this.
 MEMORY_OVERLOAD_LIMIT = 1.05
+
+
+class _SlowNode(NamedTuple):
+    node: LedgerNode
+    horizon_s: float
+    gain: float  # the slot seconds that its replacement saves within horizon_s
 
 
 class SlowNodeObserver:
@@ -23,29 +33,43 @@ class SlowNodeObserver:
         """Only the time in which a node is measured as slow counts, not the time in which it is still planned so."""
         ledger, settings = cycle.ledger, cycle.settings
         remaining_count = max(1, int(MAX_REPLACED_NODE_FRACTION * len(ledger.nodes))) * settings.can_replace_nodes
+        batches: dict[tuple[str, ...], list[_SlowNode]] = defaultdict(list)  # the same jobs leave theirs in one move
         for speed, node_id in sorted((speed, key) for key, speed in ledger.speeds.items() if speed < SLOW_NODE_SPEED):
             is_slow = measured_speeds.get(node_id, 1.0) < SLOW_NODE_SPEED
             horizon_s = self._horizons.observe_condition(node_id, is_slow, cycle.now_s)
             node = ledger.nodes[node_id]
             # It takes 1 / speed such nodes to do the work of its replacement.
-            cost = cycle.node_request_cost - horizon_s * node.capacity.slot_count * (1 / speed - 1)
+            gain = horizon_s * node.capacity.slot_count * (1 / speed - 1) - cycle.node_request_cost
             is_needed = node.is_usable and any(job.autoscaler.is_late() for job in cycle.list_jobs(node))
-            if cost < 0 and remaining_count and node.footprints and not is_needed:
+            if gain > 0 and remaining_count and node.footprints and not is_needed:
                 remaining_count -= 1
-                reason = f"Node {node_id} stays at {speed:.0%} of normal speed and is replaced."
-                moves = [
-                    Move(job, "drain", reason, job.demand, {node_id}, max_load=job.overload_limit)
-                    for job in filter(cycle.is_movable, cycle.list_jobs(node))
-                ]
-                if moves and not reconcile_moves(cycle, moves, horizon_s, cost) and cycle.is_full:
-                    self._horizons.back_off(node_id)
+                batches[tuple(node.footprints)].append(_SlowNode(node, horizon_s, gain))
+        for batch in batches.values():
+            self._replace_batch(cycle, batch)
         self._horizons.remove_ended_conditions(cycle.now_s)
+
+    def _replace_batch(self, cycle: Cycle, batch: list[_SlowNode]) -> None:
+        """batch starts with its slowest node."""
+        node, node_ids = batch[0].node, {each.node.node_id for each in batch}
+        jobs, gain = list(filter(cycle.may_optimize, cycle.list_jobs(node))), sum([each.gain for each in batch])
+        # Shifts relieve fluctuating nodes, so only their lost work pays for the move, which can take minutes.
+        is_relieved = node_ids <= cycle.ledger.fluctuating_node_ids
+        prices = [price_rescale(get_total_slots(job.demand), job.autoscaler.get_rescale_duration_s()) for job in jobs]
+        if not jobs or (is_relieved and gain <= sum(prices)) or cycle.postpone_search():
+            return
+        reason = f"Node {node.node_id} stays at {node.speed:.0%} of normal speed and is replaced"
+        reason += f", with {len(batch) - 1} more." if len(batch) > 1 else "."
+        moves = [Move(job, "drain", reason, job.demand, node_ids, max_load=job.overload_limit) for job in jobs]
+        horizon_s = min([each.horizon_s for each in batch])
+        if not reconcile_moves(cycle, moves, horizon_s, -gain) and (cycle.is_full or is_relieved):
+            for node_id in node_ids:
+                self._horizons.back_off(node_id)
 
     def leave_suspect_nodes(self, cycle: Cycle, job_names: Collection[str]) -> None:
         for name in sorted(job_names) if cycle.settings.can_replace_nodes else ():
             job = cycle.jobs[name]
             node_ids = job.suspect_nodes.node_ids & get_node_ids(job.current.placement)
-            may_move = node_ids and cycle.is_movable(job) and not job.lacks_metrics
+            may_move = node_ids and cycle.may_optimize(job) and not job.lacks_metrics
             if self._suspect_horizons.observe_condition(name, 1.0, cycle.now_s) and may_move:
                 reason = f"A saturated worker on node {min(node_ids)} is slower than its peers."
                 move = Move(job, "drain", reason, job.demand, node_ids, max_load=job.overload_limit)

@@ -179,7 +179,8 @@ class ControlLoop:
         transferring_ids = {node_id for node_id in node_ids if self._transfers.is_transferring(node_id, now_s)}
         observations = job.work.add_sample(metrics, job.current, self._get_workers_per_slot, transferring_ids)
         self.node_speeds.add_observations(job.view.name, observations, now_s)
-        if len(node_ids) > 1 and (straggler_ids := job.work.find_straggler_nodes()) is not None:
+        max_speed = SLOW_NODE_SPEED * self.node_speeds.common_ratio
+        if len(node_ids) > 1 and (straggler_ids := job.work.find_straggler_nodes(max_speed)) is not None:
             unexplained_ids = {
                 key for key in straggler_ids - transferring_ids if self.get_node_speed(key) >= SLOW_NODE_SPEED
             }
@@ -187,7 +188,9 @@ class ControlLoop:
             if job.suspect_nodes.node_ids and metrics.freshness_s > job.view.settings.freshness_target_s:
                 self._jobs_on_suspect_nodes.add(job.view.name)
         speeds = self.node_speeds.get_current_speeds(node_ids)
-        return job.work.normalize_metrics(metrics, job.current, speeds, self.node_speeds.speeds)
+        metrics = job.work.normalize_metrics(metrics, job.current, speeds, self.node_speeds.speeds)
+        variation = self.node_speeds.variation
+        return msgspec.structs.replace(metrics, speed_variation=variation) if variation else metrics
 
     def _get_workers_per_slot(self, node_id: str) -> float:
         node = self._ledger.nodes.get(node_id)
@@ -247,6 +250,7 @@ class ControlLoop:
         if self.settings.node_capacity != self._node_capacity:
             self._node_capacity = self.settings.node_capacity
             self._changed_jobs.update(self.jobs)
+        ledger.fluctuating_node_ids = self.node_speeds.list_fluctuating_nodes()
         self._changed_jobs |= ledger.set_speeds(self.node_speeds.get_planning_speeds())
         self._update_footprints()
 

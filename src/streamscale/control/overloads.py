@@ -13,6 +13,7 @@ from streamscale.scheduler.demand import compute_peak_worker_load
 from streamscale.scheduler.ledger import Ledger, LedgerNode
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
 from streamscale.scheduler.shares import MIN_RELATIVE_SHARE
+from streamscale.scheduler.shifted_loads import compute_unrelieved_peak_load
 
 
 class OverloadObserver:
@@ -28,7 +29,7 @@ class OverloadObserver:
         self._overload_limits[job.view.name] = job.overload_limit
         may_be_overloaded = self._ledger.speeds or not job.fits_one_slot
         if may_be_overloaded and job.view.placement and (job.is_measured or job.view.initial_demand):
-            peak_load = compute_peak_worker_load(job.current, job.demand, self._ledger.speeds)
+            peak_load = compute_unrelieved_peak_load(self._ledger, job.current, job.demand, job.saturation_limit)
             if peak_load > job.overload_limit:
                 self._peak_loads[job.view.name] = peak_load
 
@@ -57,7 +58,8 @@ class OverloadObserver:
     def relieve_workers(self, cycle: Cycle) -> None:
         for name, peak_load in sorted(self._peak_loads.items()):
             job = cycle.jobs[name]
-            if name in cycle.accepted or job.view.pending_placement or not job.view.placement:
+            is_held = job.view.settings.paused and not job.has_lost_node
+            if name in cycle.accepted or job.view.pending_placement or not job.view.placement or is_held:
                 continue
             severity = job.build_objective(job.demand).price_overload(peak_load)
             horizon_s = self._job_horizons.observe_condition(name, severity, cycle.now_s)
@@ -137,7 +139,7 @@ def _relieve_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob], horizo
     jobs = [
         job
         for job in jobs
-        if cycle.is_movable(job) and not job.lacks_metrics and node.footprints[job.view.name].final_slots
+        if cycle.may_optimize(job) and not job.lacks_metrics and node.footprints[job.view.name].final_slots
     ]
     smallest = sorted(jobs, key=lambda job: node.footprints[job.view.name].final_slots)[:1]
     return reconcile_moves(cycle, _iterate_evictions(cycle, node, jobs), horizon_s) or (

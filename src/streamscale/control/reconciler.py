@@ -85,7 +85,8 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     def price_second(candidate: Candidate) -> float:
         return candidate.held_slots + objective.price_overload(candidate.peak_load)
 
-    current_price = price_second(unchanged := evaluate_placement(ledger, current, move.demand))
+    unchanged = evaluate_placement(ledger, current, move.demand, job.saturation_limit)
+    current_price = price_second(unchanged)
     lifetime_s = min(max(min(horizon_s, cycle.now_s - job.moved_at_s), LIFETIME_RANGE_S[0]), LIFETIME_RANGE_S[1])
 
     def price_candidate(candidate: Candidate) -> float:

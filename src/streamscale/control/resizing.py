@@ -13,6 +13,7 @@ from streamscale.autoscaler.settings import get_group_bounds
 from streamscale.control.cycle import Cycle, Move, PlacedMove
 from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
 from streamscale.control.job import ManagedJob
+from streamscale.control.partial_moves import is_worth_moving
 from streamscale.control.reconciler import MIN_LARGE_GROWTH, has_placement, reconcile_moves
 from streamscale.graph.fitting import iterate_bottleneck_first
 from streamscale.scheduler.demand import GroupDemand, get_total_slots
@@ -75,6 +76,9 @@ class Resizer:
         is_backing_off = move.cause == "policy" and cycle.now_s < retry_at_s
         if is_backing_off and not cycle.has_empty_node:
             return refusal
+        is_cut = move.cause == "policy" and job.decision is not None and job.decision.refusal == "cluster_capacity"
+        if is_cut and not move.rebalance_groups and not is_worth_moving(job, move.demand, cycle.now_s):
+            return "cluster_capacity"
         if cycle.postpone_search():
             cycle.postponed_resizes.add(job.view.name)
             return refusal
@@ -118,7 +122,11 @@ def _plan_interim_move(cycle: Cycle, move: Move) -> None:
     if job.is_urgent:
         bottleneck = min(current, key=lambda group: current[group] / move.demand[group].parallelism)
         partial = _find_partial_move(cycle, msgspec.structs.replace(move, max_load=1.0), may_wait=False)
-        if partial and partial.demand[bottleneck].parallelism > current[bottleneck]:
+        if (
+            partial
+            and partial.demand[bottleneck].parallelism > current[bottleneck]
+            and is_worth_moving(job, partial.demand, cycle.now_s, cycle.get_interim_horizon_s(job))
+        ):
             partial = msgspec.structs.replace(partial, max_duration_s=cycle.get_max_interim_duration_s(job))
             if reconcile_moves(cycle, [partial], may_wait=False) and _delays_larger_move(cycle, job):
                 cycle.remove_last_move(name)
@@ -157,7 +165,8 @@ def _plan_partial_move(cycle: Cycle, move: Move) -> RefusalReason:
         cycle, msgspec.structs.replace(move, demand=stateless), may_wait=True
     )
     if move.cause == "policy" and job.decision:
-        if partial := _find_partial_move(cycle, move, may_wait=True):
+        partial = _find_partial_move(cycle, move, may_wait=True)
+        if partial and is_worth_moving(job, partial.demand, cycle.now_s):
             reconcile_moves(cycle, [partial])
         demand, groups = partial.demand if partial else job.demand, job.decision.groups
         if any(demand[name].parallelism < groups[name].steady_parallelism for name in groups):

@@ -115,9 +115,9 @@ class WorkComparison:
                 observations[node_id] = observation
         return observations
 
-    def find_straggler_nodes(self) -> set[str] | None:
-        """Return the nodes of the bottlenecks that are slower per record than their peers, or None without a sample."""
-        node_ids = {each.slot.node_id for each in self.bottlenecks if each.relative_speed < SLOW_NODE_SPEED}
+    def find_straggler_nodes(self, max_speed: float) -> set[str] | None:
+        """Return the nodes of the bottlenecks whose relative_speed is below max_speed, or None without a sample."""
+        node_ids = {each.slot.node_id for each in self.bottlenecks if each.relative_speed < max_speed}
         return node_ids if self._intervals else None
 
     def normalize_metrics(

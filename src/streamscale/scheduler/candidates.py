@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from streamscale.graph.assignment import Placement, Slot, has_repeated_slot
 from streamscale.scheduler.demand import (
@@ -27,6 +28,7 @@ from streamscale.scheduler.levelling import LevellingOptions, level_job
 from streamscale.scheduler.objective import Transfer
 from streamscale.scheduler.placement import NodeFilter, place_job
 from streamscale.scheduler.shares import LOAD_TOLERANCE
+from streamscale.scheduler.shifted_loads import compute_unrelieved_peak_load
 from streamscale.scheduler.spreading import MIN_SPREAD_NODE_COUNT
 
 # The busiest worker is lowered towards the mean, but not below this load.
@@ -60,8 +62,10 @@ class Candidate(NamedTuple):
     crowded_load: float  # peak_load among the shared workers and nodes, without the part that slower nodes cause
 
 
-def evaluate_placement(ledger: Ledger, weighted: WeightedPlacement, demand: JobDemand) -> Candidate:
-    """ledger must not contain the job's footprints."""
+def evaluate_placement(
+    ledger: Ledger, weighted: WeightedPlacement, demand: JobDemand, saturation_limit: float = 0.0
+) -> Candidate:
+    """ledger must not contain the job's footprints. With the job's saturation_limit, shifts lower peak_load."""
     layout, loads = weighted.layout, compute_worker_loads(weighted, demand, ledger.speeds, math.inf)
     node_load = held_slots = 0.0
     for node_id, reserved_slots in zip(layout.node_ids, layout.sum_by_node(loads).tolist(), strict=True):
@@ -74,6 +78,8 @@ def evaluate_placement(ledger: Ledger, weighted: WeightedPlacement, demand: JobD
         speeds = layout.get_speeds(ledger.speeds)
         group_slots = [demand[name].subtask_slots * demand[name].parallelism for name in layout.names]
         crowded_load /= max(1.0, 1 / speeds.mean(), (group_slots / (layout.is_member @ speeds)).max())
+        if saturation_limit:
+            loads = np.array([compute_unrelieved_peak_load(ledger, weighted, demand, saturation_limit)])
     return Candidate(weighted, float(loads.max(initial=node_load)), held_slots, crowded_load)
 
 

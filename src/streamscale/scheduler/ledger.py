@@ -111,6 +111,7 @@ class Ledger:
     def __init__(self) -> None:
         self.nodes: dict[str, LedgerNode] = {}
         self.speeds: dict[str, float] = {}  # by node ID, unless 1
+        self.fluctuating_node_ids: set[str] = set()  # of those, the nodes that are left to shifts
         self.unmeasured_speed = 1.0  # assumed for an empty node: one standard deviation below the median
         self.search_cost_s = 0.0  # the estimated CPU time of all searches so far; no clock is read
         self._job_footprints: dict[str, dict[str, Footprint]] = {}

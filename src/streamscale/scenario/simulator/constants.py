@@ -25,12 +25,13 @@ KEY_GROUP_SAMPLE_S = 37.0
 SPEED_VARIANCE_SHARES = {3600.0: 0.5, 60.0: 0.3, 3.0: 0.2}
 SLOWDOWN_LOGNORMAL_SHAPE = 0.5  # a few nodes are much slower than the mean, and none is much faster
 
-SHIFT_DELAY_S = 1.0  # the time constant with which loans follow the speeds
+SHIFT_DELAY_S = 1.5  # the time constant with which loans follow the speeds
 MIN_SHIFTED_LOAD = 0.75  # shifts relieve no worker below this load,
 SHIFT_MARGIN = 0.07  # nor below this excess over its group's level
 MIN_KEPT_SHARE = 0.2  # of a lender's own records
 BORROWED_COST_RATIO = 1.5  # of a record whose value may have to be read from its owner
-MAX_QUEUE_S = 1.0  # the work that the epochs in flight can put before one worker
+CONTINUED_LOAN_FRACTION = 0.9  # through the switch of a live rescale
+QUEUE_S_PER_STAGE = 0.1  # the epochs in flight hold this much work for each stage, wherever it queues
 
 RESERVE_S = 0.3  # reservations at the agents
 WORKER_START_S = 0.06  # a node starts its new workers in turn

@@ -19,6 +19,7 @@ from streamscale.scenario.simulator.work import WorkCounters
 # Above this many evaluations in a run, lightly loaded jobs are evaluated less often than every cycle.
 EVALUATION_BUDGET = 300_000
 BUSY_EVALUATION_BUDGET = 700_000  # the same for busy jobs
+WORKERS_PER_EVALUATION = 6  # the counters of this many workers take as long as one small job
 MAX_EVALUATION_INTERVAL_S = 240.0  # curve time
 BUSY_EVALUATION_INTERVAL_S = 30.0  # curve time
 # A job that uses more slots than this may need a second subtask soon.
@@ -131,6 +132,8 @@ class Controller:
         topology = self._dataflow.topology
         is_busy = topology.sum_by_job(self._dataflow.loads) > BUSY_JOB_SLOTS
         busy_count = max(int(is_busy.sum()), 1)
+        if self._measures_work:
+            busy_count = max(busy_count, len(self._dataflow.layout.worker_nodes) // WORKERS_PER_EVALUATION)
         intervals_s = np.minimum(
             self._duration_s * np.where(is_busy, busy_count / BUSY_EVALUATION_BUDGET, len(is_busy) / EVALUATION_BUDGET),
             np.where(is_busy, BUSY_EVALUATION_INTERVAL_S, MAX_EVALUATION_INTERVAL_S) / self._time_scale,

@@ -139,6 +139,8 @@ class Coordinator:
             if job.rescale is rescale:
                 self._dataflow.pause_job(job.index, self._clock.now_s + pause_s)
                 self._dataflow.set_assignment(job.index, assignment, self._nodes.indexes)
+                if not self._restarts_to_rescale:
+                    self._dataflow.continue_loans(job.index)
                 rescale.loaded_bytes = {}
                 job.is_running = False
 

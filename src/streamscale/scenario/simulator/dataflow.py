@@ -88,6 +88,10 @@ class Dataflow:
         self.counters[:, self.topology.operator_slices[job_index]] = 0
         self._transfers.pop(job_index, None)
 
+    def continue_loans(self, job_index: int) -> None:
+        if self._shifts:
+            self._shifts.continue_loans(np.flatnonzero(self.topology.group_jobs == job_index).tolist())
+
     def roll_back(self, job_index: int) -> None:
         """Return the job's uncommitted events to its sources."""
         sources = self.topology.sources[self.topology.operator_jobs[self.topology.sources] == job_index]
@@ -190,7 +194,7 @@ class Dataflow:
         worker_busy_s = worker_work_s * fractions[layout.worker_jobs] + overhead_s
         self.latency.update_latencies(worker_busy_s / step_s, self.input_rates)
         if self._shifts:
-            ages_s = ages_s + self._advance_queues(worker_busy_s, running_s)
+            ages_s = ages_s + self._advance_queues(worker_busy_s - overhead_s, overhead_s, running_s)
             normal_loads = topology.sum_by_group(inputs * costs_s) / step_s
             self._normal_loads += (normal_loads - self._normal_loads) * min(1.0, step_s / constants.GAUGE_WINDOW_S)
         freshness_s = self.latency.get_freshness_s(ages_s) * (layout.get_job_maximums(worker_work_s) > 0)
@@ -207,12 +211,17 @@ class Dataflow:
         loans = shifts.advance_loans(shares, min_shares, self._normal_loads, self.ages_s[topology.group_jobs])
         return np.maximum(shares + loans + (constants.BORROWED_COST_RATIO - 1) * np.maximum(loans, 0.0), 0.0)
 
-    def _advance_queues(self, worker_busy_s: Floats, running_s: Floats) -> Floats:
+    def _advance_queues(self, worker_work_s: Floats, overhead_s: Floats, running_s: Floats) -> Floats:
         """Return, by job, the time that an epoch spends in the queues of slow workers."""
         layout = self.layout
-        layout.queues_s += worker_busy_s - running_s[layout.worker_jobs] * self._max_busy_fraction
-        np.clip(layout.queues_s, 0.0, constants.MAX_QUEUE_S, out=layout.queues_s)
-        return self.latency.sum_over_stages(layout.get_group_maximums(layout.queues_s[layout.subtask_workers]))
+        # A worker does only the fixed costs that it has time for.
+        capacities_s = running_s[layout.worker_jobs] * self._max_busy_fraction
+        layout.queues_s += worker_work_s - np.maximum(capacities_s - overhead_s, 0.0)
+        np.maximum(layout.queues_s, 0.0, out=layout.queues_s)
+        return self.latency.sum_over_stages(self._get_group_queues_s())
+
+    def _get_group_queues_s(self) -> Floats:
+        return self.layout.get_group_maximums(self.layout.queues_s[self.layout.subtask_workers])
 
     def _add_transfer_times(self, worker_times_s: Floats, now_s: float) -> None:
         for job_index, (start_s, end_s, busy_fractions) in list(self._transfers.items()):
@@ -226,7 +235,11 @@ class Dataflow:
         layout = self.layout
         available_s = running_s[layout.worker_jobs] * self._max_busy_fraction - overhead_s
         if self._shifts:
-            available_s += (constants.MAX_QUEUE_S - layout.queues_s) * (running_s[layout.worker_jobs] > 0)
+            limits_s = np.zeros(len(work_s))
+            limits_s[layout.subtask_workers] = self.latency.divide_window(self._get_group_queues_s())[
+                layout.subtask_groups
+            ]
+            available_s += (limits_s - layout.queues_s) * (running_s[layout.worker_jobs] > 0)
         available_s = np.maximum(available_s, _TINY)
         fractions = 1 / np.maximum(1, layout.get_job_maximums(work_s / available_s))
         node_work_s = sum_by_index(layout.worker_nodes, work_s * fractions[layout.worker_jobs], 0)
@@ -234,6 +247,8 @@ class Dataflow:
         # Epochs grow longer before their fixed cost takes most of a node.
         node_overhead_s = np.minimum(sum_by_index(layout.worker_nodes, overhead_s, 0), node_capacity_s / 2)
         overloads = node_work_s / (node_capacity_s - node_overhead_s)
+        if self._shifts:  # workers that each have a slot are limited only by their queues
+            overloads *= np.bincount(layout.worker_nodes) > self.table.cluster.slots_per_node
         if overloads.max() > 1:
             fractions /= np.maximum(1, layout.get_job_maximums(overloads[layout.worker_nodes]))
         return np.asarray(fractions)

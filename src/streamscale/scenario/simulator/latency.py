@@ -25,6 +25,7 @@ class LatencyModel:
         stages = [(index, stage) for index, job in enumerate(topology.jobs) for stage in self._list_stages(index)]
         self._stage_order = build_index_array(sorted(range(len(stages)), key=stages.__getitem__))
         unique_stages, self._stage_starts = np.unique(sorted(stages), axis=0, return_index=True)
+        self._group_stages = np.unique(stages, axis=0, return_inverse=True)[1].ravel()
         self._stage_jobs = unique_stages[:, 0]
         self._handover_s = constants.SWITCH_PAUSE_S_PER_STAGE * table.cluster.transfer_cpu_factor
         self._stage_counts = np.bincount(self._stage_jobs)
@@ -72,6 +73,13 @@ class LatencyModel:
         self.epoch_rates = np.maximum(np.minimum(rates, 1 / min_lengths_s), 1 / min(interval_s, constants.MAX_EPOCH_S))
         self.pipeline_s = pipeline_loads / self.epoch_rates + self._exchange_s
         self.max_latencies_s = interval_s + self.pipeline_s + self._commit_s
+
+    def divide_window(self, group_queues_s: Floats) -> Floats:
+        """Return the longest queue that each forward group can have. The stages share their job's epochs in flight."""
+        weights = np.maximum.reduceat(group_queues_s[self._stage_order], self._stage_starts) + constants.MIN_EPOCH_S
+        means = sum_by_index(self._stage_jobs, weights, 0) / self._stage_counts
+        stage_limits_s = constants.QUEUE_S_PER_STAGE * weights / means[self._stage_jobs]
+        return np.asarray(stage_limits_s[self._group_stages])
 
     def sum_over_stages(self, group_values: Floats) -> Floats:
         """Parallel branches overlap, so a stage takes as long as its slowest forward group."""

@@ -13,13 +13,18 @@ _TINY = 1e-12
 
 
 class ShiftModel:
-    """Loans follow the measured speeds with a delay. A new attempt or generation starts without any."""
+    """Loans follow the measured speeds with a delay. A new attempt starts without any."""
 
     def __init__(self, layout: Layout, step_s: float) -> None:
         self._layout = layout
         # How far the loans approach their target by the end of a step, and on average during it.
         self._end_weight = -math.expm1(-step_s / constants.SHIFT_DELAY_S)
         self._mean_weight = 1 - self._end_weight * constants.SHIFT_DELAY_S / step_s
+        self._switched_groups: list[int] = []
+
+    def continue_loans(self, groups: list[int]) -> None:
+        """A live rescale has replaced the assignment of these forward groups. Most of their loans outlast it."""
+        self._switched_groups += groups
 
     def advance_loans(self, shares: Floats, min_shares: Floats, group_loads: Floats, is_backlogged: Floats) -> Floats:
         """Return the mean share that each subtask borrows in the next step; a lender's is negative.
@@ -39,6 +44,9 @@ class ShiftModel:
         lent_totals, free_totals = sum_by_index(groups, lent, 0), sum_by_index(groups, free, 0)
         moved = np.minimum(lent_totals, free_totals)
         loans = free * (moved / (free_totals + _TINY))[groups] - lent * (moved / (lent_totals + _TINY))[groups]
+        if self._switched_groups:
+            is_switched, self._switched_groups = np.isin(groups, self._switched_groups), []
+            layout.borrowed_shares[is_switched] = constants.CONTINUED_LOAN_FRACTION * loans[is_switched]
         changes = loans - layout.borrowed_shares
         layout.borrowed_shares += self._end_weight * changes
         return np.asarray(loans - (1 - self._mean_weight) * changes)

@@ -1,0 +1,29 @@
+"""Decides whether a part of a scale-up is worth a move of its own."""
+
+import math
+
+from streamscale.control.job import ManagedJob
+from streamscale.scheduler.demand import JobDemand
+
+# A part that raises the job's capacity by this fraction is applied at once.
+SUFFICIENT_GAIN = 0.1
+# A group that cannot use more subtasks does not limit the gain: the others may serve other sources.
+_LIMITED_CONSTRAINTS = ("hot_key", "partition_backlog", "external_limit", "max_parallelism", "partition_count")
+
+
+def is_worth_moving(job: ManagedJob, demand: JobDemand, now_s: float, horizon_s: float = math.inf) -> bool:
+    """Return whether demand raises the job's capacity enough. It will be used for at most horizon_s.
+
+    A move loads the busy workers, ends their loans and delays the next one. So a small gain waits until the time since
+    the last move has cost as much as the job's capacity for the duration of a move.
+    """
+    groups, current = job.decision.groups if job.decision else {}, job.parallelism
+    loads = {name: group.load_slots for name, group in groups.items() if group.load_slots}
+    grown = [name for name in loads if demand[name].parallelism > current[name]]
+    if not grown or job.violates_bounds or any(groups[name].constraint == "state_fit" for name in grown):
+        return True
+    names = [name for name in loads if name in grown or groups[name].constraint not in _LIMITED_CONSTRAINTS]
+    before = max(loads[name] / current[name] for name in names)
+    gain = before / max(loads[name] / demand[name].parallelism for name in names) - 1
+    waited_s = min(now_s - job.moved_at_s, horizon_s)
+    return gain >= SUFFICIENT_GAIN or (gain > 0 and gain * waited_s >= job.autoscaler.get_rescale_duration_s())
