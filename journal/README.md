@@ -18,6 +18,10 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Checking state against its declared type](typed-checks.md)
 - [State that is stored per element](collections.md)
 - [Combining a window's records before the exchange](combined-windows.md)
+- [A job ends with its bounded sources](bounded-sources.md)
+- [Sliding and session windows](sliding-and-session-windows.md)
+- [Interval joins](interval-joins.md)
+- [Tables](tables.md)
 - [The control plane with thousands of jobs](control-plane-scale.md)
 - [Keeping one controller responsive with thousands of jobs](controller-scale.md)
 - [What the controller stores, and what it believes](controller-state.md)

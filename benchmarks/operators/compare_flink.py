@@ -11,7 +11,6 @@ import json
 import re
 import subprocess
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
@@ -27,9 +26,7 @@ TOPICS = {"concurrent_viewers": ["heartbeats"], "ad_join": ["impressions", "clic
 
 def measure_cluster_cpu_s():
     """Include the processes that have exited."""
-    roles = [child for child in psutil.Process().children() if child.name() != "java"]
-    processes = [each for role in roles for each in (role, *role.children(recursive=True))]
-    return sum(sum(each.cpu_times()[:4]) for each in processes)
+    return sum(sum(each.cpu_times()[:4]) for each in psutil.Process().children(recursive=True))
 
 
 def measure_streamscale(directory, query_input, query):
@@ -58,24 +55,16 @@ def main():
     parser.add_argument("--backends", nargs="*", choices=["rocksdb", "hashmap"], default=["rocksdb"])
     parser.add_argument("--flink-run-count", type=int, default=2)
     parser.add_argument("--seed", type=int, default=7)
-    parser.add_argument(
-        "--jvm-count", type=int, default=1, help="the JVMs that run at once, beside streamscale if over 1"
-    )
     arguments = parser.parse_args()
     query_input = QueryInput("telemetry", arguments.event_count, arguments.seed)
-    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(arguments.jvm_count) as executor:
+    with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         for topic, arrivals in query_input.topics.items():
             GENERATOR["append_records"](directory / "input" / topic, [record for _, record in arrivals], 1)
-        flink_runs = {
-            (query, backend): executor.submit(measure_flink, directory, query, backend, arguments.flink_run_count)
-            for query in arguments.queries
-            for backend in arguments.backends
-        }
-        executor.shutdown(wait=arguments.jvm_count == 1)
-        own_times_s = {query: measure_streamscale(directory, query_input, query) for query in arguments.queries}
-        for query, own_s in own_times_s.items():
-            times_s = {"streamscale": own_s} | {each: flink_runs[query, each].result() for each in arguments.backends}
+        for query in arguments.queries:
+            times_s = {"streamscale": measure_streamscale(directory, query_input, query)}
+            for backend in arguments.backends:
+                times_s[backend] = measure_flink(directory, query, backend, arguments.flink_run_count)
             event_count = sum(len(query_input.topics[topic]) for topic in TOPICS[query])
             print(query, json.dumps({engine: round(event_count / cpu_s) for engine, cpu_s in times_s.items()}))
 
