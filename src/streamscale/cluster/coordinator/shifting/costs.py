@@ -74,8 +74,10 @@ class WorkerCosts:
         """Return whether there are enough samples for an estimate."""
         samples, self._unread_samples = decode_samples(b"".join(self._unread_samples)), []
         elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
-        if not (len(samples) or self._observed_s.any()):
+        if not (samples["record_count"].any() or self._observed_s.any()):
             return False
+        # A first epoch can load state for minutes. Counted in full, that would hide the load for many horizons.
+        elapsed_s = elapsed_s if self._observed_s.any() else min(elapsed_s, _MIN_OBSERVED_S)
         decays, counts = np.exp(-elapsed_s / _HORIZONS_S), samples["record_count"]
         self._group_counts = self._group_counts * decays + np.bincount(
             samples["group_index"], counts, len(self._groups)
