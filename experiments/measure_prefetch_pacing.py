@@ -18,7 +18,7 @@ def measure_lag(utilization, is_paced, descriptor):
 
     def download_part():
         consume_cpu(PART_CPU_S)
-        background.pace_copies(descriptor, PART_BYTES, 0.0, download_cpu_s=0.0 if is_paced else None)
+        background.pace_copies(descriptor, PART_BYTES, 0.0, download_cpu_s=PART_CPU_S if is_paced else None)
 
     with idle_signal:
         start_s = due_s = time.monotonic()

@@ -24,6 +24,9 @@ _RETRY_INTERVAL_S = 0.2
 _READ_THREAD_COUNT = 64
 _PEER_THREAD_COUNT = 8
 _MIN_DOWNLOAD_THREAD_COUNT = 4
+# A moment of idle time must not start all download threads, whose work would then delay the next task. While they
+# share cores with it, parts start this multiple of their CPU time apart. More leaves idle time unused.
+SPACING_RATIO = 1.0
 SYNC_INTERVAL_BYTES = 8 << 20
 # Copies sleep for this multiple of their disk time, times the fraction of its time that the compute thread waits
 # for the disk. Cached state is copied at full speed; uncached state yields the disk.
@@ -60,7 +63,7 @@ class BackgroundIo:
         self._pacing_lock = threading.Lock()
         self._core_pacer = CorePacer()
         self._restore_started_at_s = self._restore_bytes = 0.0
-        self._unsynced_bytes = 0
+        self._unsynced_bytes, self._released_at_s = 0, 0.0
         self._completed = threading.Event()
         self._closed = threading.Event()
         self._read_executor = ThreadPoolExecutor(min(_READ_THREAD_COUNT, object_store.read_thread_count), "state-read")
@@ -159,7 +162,10 @@ class BackgroundIo:
             ratio = min(_MAX_BACKOFF_RATIO, _BACKOFF_GAIN * self._get_disk_wait_fraction())
             self._closed.wait(min(_MAX_BACKOFF_S, ratio * disk_time_s))
             if download_cpu_s is not None and not (self._closed.is_set() or self._is_download_urgent()):
-                idle_signal.wait_until_idle(self._core_pacer.compute_timeout_s(size_bytes, download_cpu_s))
+                if timeout_s := self._core_pacer.compute_timeout_s(size_bytes, download_cpu_s):
+                    self._closed.wait(self._released_at_s + SPACING_RATIO * download_cpu_s - time.monotonic())
+                    idle_signal.wait_until_idle(timeout_s)
+                self._released_at_s = time.monotonic()
 
     def read_ranges(self, location: ObjectRange, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
         """Read each (offset, length) within location, retrying for RETRY_TIMEOUT_S. Any thread may call it."""
