@@ -52,6 +52,9 @@ def build_scenario(options):
     for table in (source, *operators):
         if "key_count" in table:
             table["key_count"] = round(table["key_count"] * options.fraction)
+    scenario["events"] = [
+        {"at_s": float(at_s), "action": "kill", "target": role, "duration_s": 3} for role, at_s in options.kill
+    ]
     speeds_name = cluster.pop("node_speeds")
     if options.noisy:
         cluster["node_speeds"] = str(SOURCE_PATH.with_name(speeds_name))
@@ -102,6 +105,7 @@ def build_parser():
     add("--node-mb-s", type=float, default=100)
     add("--scale", type=float, default=1.1, help="multiplies the parallelism of each forward group")
     add("--rescale-at-s", type=float, default=15)
+    add("--kill", nargs=2, action="append", default=[], metavar=("ROLE", "AT_S"), help="a node or the coordinator")
     add("--duration-s", type=float, default=60)
     add("--constants", default="{}", help='replaces constants, as in {"graph.transfer.MAX_PEER_COPY_BYTES": 0}')
     return parser
@@ -115,6 +119,8 @@ def main():
         (link_directory := directory / "links").mkdir()
         os.environ.update(tracing.build_tracing_environment(directory / "trace"))
         os.environ.update({links.DIRECTORY_VARIABLE: str(link_directory), links.OVERRIDES_VARIABLE: options.constants})
+        if options.kill:
+            os.environ[links.MOVES_VARIABLE] = "1"
         os.environ["PYTHONPATH"] = os.pathsep.join(map(str, [PACKAGE_DIRECTORY / "preload", SOURCE_PATH.parents[2]]))
         wrap_modules(DRIVER_HOOKS)
         (directory / "scenario.toml").write_text(tomli_w.dumps(build_scenario(options)))

@@ -19,6 +19,7 @@ from benchmarks.full_size import tracing
 from streamscale.scenario.bench.wrapping import wrap_on_import
 
 DIRECTORY_VARIABLE, OVERRIDES_VARIABLE = "LINK_DIRECTORY", "CONSTANT_OVERRIDES"
+MOVES_VARIABLE = "ALLOW_AUTOMATIC_MOVES"
 RATES_NAME = "rates.json"  # links are unlimited until it exists
 WINDOW_BYTES = 512 << 10
 READ_LATENCY_S = 0.02
@@ -122,7 +123,7 @@ def limit_messages(receive_fragment):
 
 def refuse_automatic_moves(find_request_error):
     def find_error(request, record, generation):
-        is_allowed = not generation or request.reason.startswith("A user")
+        is_allowed = MOVES_VARIABLE in os.environ or not generation or request.reason.startswith("A user")
         return find_request_error(request, record, generation) if is_allowed else "the benchmark measures one rescale"
 
     return find_error

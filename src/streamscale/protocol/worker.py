@@ -127,6 +127,7 @@ class StartEpoch(Message):
     # False while a rescale is in flight: new owners would have to load a rewritten key group again.
     # Only a small, fragmented store then writes bases.
     allow_new_bases: bool = True
+    has_restores: bool = False  # a worker may still download the values of its restore
     defers_compaction: bool = False  # while the checkpoint store delays uploads
     # At the switch: the smallest Prefetched.epoch. Old owners hand over the changes after it.
     handover_since_epoch: int = 0

@@ -78,3 +78,29 @@ def test_borrower_hands_over_only_the_changes_since_the_prefetch(cluster):
     cluster.run_checkpoint(range(10), payload_bytes=2000, rewrite_fraction=1.0)
     assert cluster.switch_owners(owners, epoch) < 10 * 5000
     cluster.verify_state()
+
+
+def test_loan_of_a_restoring_lender_is_compacted_only_after_the_restore(cluster):
+    cluster.run_checkpoint(range(1500), payload_bytes=1000)
+    cluster.replace_store(0)
+    cluster.restore(cluster.owners)
+    cluster.run_checkpoint(range(3))
+    assert cluster.stores[0].is_downloading
+    cluster.shift_key_groups(np.where(is_lent := cluster.owners == 0, 1, NO_BORROWER))
+
+    def has_new_base_after_checkpoints():
+        for _ in range(60):
+            cluster.run_checkpoint(
+                cluster.random.choice(1500, 150, replace=False), payload_bytes=1000, rewrite_fraction=1
+            )
+        return any(
+            each.info.since_epoch == 0 and each.info.epoch > 1
+            for each in cluster.catalog.select_segments("count", is_lent)
+        )
+
+    assert not has_new_base_after_checkpoints()
+    cluster.poll_until(lambda: not cluster.stores[0].is_downloading)
+    cluster.stores[1].end_lender_restores()
+    assert has_new_base_after_checkpoints()
+    cluster.collect_garbage()
+    cluster.verify_state()

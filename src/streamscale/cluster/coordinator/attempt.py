@@ -389,6 +389,8 @@ class Attempt:
             paused_sources=self.epochs.tables.get_paused_sources(),
             new_partitions=self.epochs.admit_partitions() if self._allows_partitions() else {},
             allow_new_bases=self.phase.allows_bases,
+            # Every worker has reported its restore before it finishes the epoch after the first checkpoint.
+            has_restores=context.download_pacer.has_restores() or self.durable_epoch <= self.restored_epoch + 1,
             defers_compaction=context.download_pacer.is_congested,
             handover_since_epoch=handover_since_epoch,
             reports_loads=now_s >= self._loads_due_s,

@@ -35,6 +35,7 @@ class Loan(msgspec.Struct, array_like=True):
     # int64, with a row for each of CompactionPlanner.base_epochs and purged_epochs, and for the restriction's end.
     epochs: bytes
     records: bytes
+    is_restoring: bool  # the lender still downloads from their segments
 
 
 class Return(msgspec.Struct, array_like=True):
@@ -58,8 +59,9 @@ class LoanBook:
         self.borrowed_epochs: Epochs = np.zeros(count, np.int64)
         self._transfer_epochs: Epochs = np.zeros(count, np.int64)  # the checkpoint after which it last arrived
         # Until this epoch, a compaction may supersede only segments after the transfer. The sender still uploads a
-        # compaction of earlier ones, or downloads from them.
+        # compaction of earlier ones.
         self._restricted_until_epochs: Epochs = np.zeros(count, np.int64)
+        self.awaits_restore = np.zeros(count, bool)  # Likewise while the lender may download from them.
         self._operator = operator
         self._table = table
         self._undo_log = undo_log
@@ -75,14 +77,14 @@ class LoanBook:
 
     def get_min_since_epochs(self, epoch: int) -> Epochs:
         """Return the earliest since_epoch that a compaction of each key group may have in the checkpoint at epoch."""
-        return self._transfer_epochs * (self._restricted_until_epochs >= epoch)
+        return self._transfer_epochs * ((self._restricted_until_epochs >= epoch) | self.awaits_restore)
 
     def get_purgeable_key_groups(self, committed_epoch: int) -> KeyGroupMask:
         """The undo log refers to the rows of a transfer until its commit."""
         is_purgeable: KeyGroupMask = (self._transfer_epochs < committed_epoch) & (self._returned_epochs == _NONE)
         return is_purgeable
 
-    def lend_key_groups(self, key_groups: KeyGroupMask, writer: CheckpointWriter) -> Loan:
+    def lend_key_groups(self, key_groups: KeyGroupMask, writer: CheckpointWriter, is_restoring: bool) -> Loan:
         """The loan includes the tombstones, since the borrower's merged deltas need them."""
         rows = self._table.select_rows(key_groups)
         records = self._table.get_records(rows)
@@ -93,12 +95,9 @@ class LoanBook:
             np.copyto(references["location"], rows + (OFFSET_MASK + 1), where=is_in_file)
         self._set_lent_epochs(key_groups, self._undo_log.checkpoint_epoch)
         until_epochs = np.maximum(writer.get_pending_epochs(), self._restricted_until_epochs)
-        if self._table.count_remote_bytes():
-            until_epochs[:] = np.iinfo(np.int64).max
         epochs = [each[key_groups] for each in (writer.planner.base_epochs, writer.planner.purged_epochs, until_epochs)]
-        return Loan(
-            np.flatnonzero(key_groups).astype("<u2").tobytes(), np.array(epochs, "<i8").tobytes(), records.tobytes()
-        )
+        listed = np.flatnonzero(key_groups).astype("<u2")
+        return Loan(listed.tobytes(), np.array(epochs, "<i8").tobytes(), records.tobytes(), is_restoring)
 
     def borrow_key_groups(self, loan: Loan, lender: Lender, writer: CheckpointWriter) -> KeyGroupMask:
         table, key_groups = self._table, np.zeros(len(self.lent_epochs), bool)
@@ -122,6 +121,7 @@ class LoanBook:
         base_epochs, purged_epochs, until_epochs = np.frombuffer(loan.epochs, "<i8").reshape(3, -1)
         writer.planner.set_chain_epochs(key_groups, base_epochs, purged_epochs)
         self._record_arrival(key_groups, until_epochs)
+        self.awaits_restore[key_groups] = loan.is_restoring
         return key_groups
 
     def return_key_groups(self, key_groups: KeyGroupMask, writer: CheckpointWriter) -> Return:
@@ -224,6 +224,7 @@ class LoanBook:
         for epochs in (self.lent_epochs, self.borrowed_epochs, self._transfer_epochs, self._restricted_until_epochs):
             epochs[:] = _NONE
         self.forget_copies(everything)
+        self.awaits_restore[:] = False
         for value_log in self._table.value_logs.values():
             value_log.lent.remove_key_groups(everything)
         return lent_epochs, is_uncertain

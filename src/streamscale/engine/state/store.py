@@ -233,7 +233,7 @@ class StateStore(StateAccess):
     def lend_key_groups(self, key_groups: KeyGroupMask) -> Loan:
         """This and the next three methods must directly follow a checkpoint."""
         self._release_for_loan(key_groups)
-        return self._loans.lend_key_groups(key_groups, self._writer)
+        return self._loans.lend_key_groups(key_groups, self._writer, self.is_downloading)
 
     def borrow_key_groups(self, loan: Loan, lender: Lender, copies_values: bool = False) -> None:
         """No prefetch may include the key groups of loan. With copies_values, poll() downloads all of their values."""
@@ -255,6 +255,10 @@ class StateStore(StateAccess):
 
     def accept_return(self, returned: Return) -> None:
         self._owned |= self._loans.accept_return(returned, self._writer)
+
+    def end_lender_restores(self) -> None:
+        """No worker downloads a restore any more, so borrowed key groups may get new bases."""
+        self._loans.awaits_restore[:] = False
 
     def read_lent_values(self, field_name: str, rows: Rows) -> list[bytes]:
         """Any thread may call it."""

@@ -198,6 +198,8 @@ class Executor:
             start_s = time.monotonic()
             if isinstance(operator, StatefulOperator):
                 upload_compaction = partial(self._uploader.upload_compaction, epoch.done.attempt)
+                if not epoch.command.has_restores:
+                    operator.store.end_lender_restores()
                 allow_new_bases, may_compact = epoch.command.allow_new_bases, not epoch.command.defers_compaction
                 for info, content in operator.store.checkpoint(allow_new_bases, upload_compaction, may_compact):
                     self._uploader.add_segment(epoch.done, info, content)

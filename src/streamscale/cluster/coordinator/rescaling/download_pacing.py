@@ -55,6 +55,9 @@ class DownloadPacer:
     def record_restore_progress(self, slot: Slot, is_complete: bool) -> None:
         (self._restoring_slots.discard if is_complete else self._restoring_slots.add)(slot)
 
+    def has_restores(self) -> bool:
+        return bool(self._restoring_slots)
+
     def start_prefetch(self, slots: Iterable[Slot]) -> DownloadLimit:
         """Return the first limit of a round in which slots read from the store."""
         self._prefetching_slots = set(slots)

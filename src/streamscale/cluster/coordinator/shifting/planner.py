@@ -47,7 +47,7 @@ _FREE_DISK_FRACTION = 0.5
 # A borrower without a queue waits one round trip for each epoch's values. One that waits for this fraction of its time
 # is limited by their bytes, and borrows no more.
 _MAX_READ_WAIT_FRACTION = 0.5
-# A borrower cannot rewrite what it got while the lender still restored. So old loans end, a few at a time.
+# A return carries all changes since its loan. So old loans end, a few at a time.
 _MAX_LOAN_S = 600.0
 _EXPIRED_FRACTION_PER_SHIFT = 0.02
 _LOG_INTERVAL_S = 10.0
