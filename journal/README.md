@@ -9,6 +9,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Functions that wait for a service](async-functions.md)
 - [One atomic write per part and destination](atomic-writes.md)
 - [One scale-up per backlog](backlog-drain.md)
+- [Requesting nodes for the backlog that a job will have](backlog-forecast.md)
 - [The baseline](baseline.md)
 - [Watermarks per operator, and firing within an epoch's budget](bounded-firing.md)
 - [Pacing after a fault on the 40-operator graph](catch-up-window.md)
@@ -29,6 +30,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Why jobs were late on crowded nodes](crowded-nodes.md)
 - [What a deployment does to stored data](deployments.md)
 - [Independent design review](design-review.md)
+- [An ablation for each detector](detector-ablations.md)
 - [Dead state on a nearly full disk](disk-quota.md)
 - [An index of due windows and timers](due-index.md)
 - [Epoch admission as the only backpressure](epoch-admission.md)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from streamscale.control import cycle
 from streamscale.control.pending_moves import MAX_AGE_S
 from streamscale.scheduler import candidates, levelling
 from tests.support.fake_cluster import CAPACITY, STARTUP_S, FakeCluster, start_cluster
@@ -43,6 +44,16 @@ def test_many_simultaneous_scale_ups_are_divided_among_cycles(monkeypatch):
     cluster.run_cycles(3 * STARTUP_S)
     assert {len(cluster.get_slots(name)) for name in cluster.views} == {4}
     assert cluster.request_count == 400 + count_spare_nodes(cluster)
+
+
+def test_search_for_a_large_job_does_not_postpone_that_for_a_small_one(monkeypatch):
+    cluster = start_cluster({"large": (200, 180.0), "small": (1, 0.9)}, max_nodes=200, min_nodes=200)
+    monkeypatch.setattr(cycle, "MAX_SEARCH_COST_S", 0.001)
+    for name, count in (("large", 220), ("small", 2)):
+        cluster.set_decision(name, count, 0.9 * count)
+        cluster.loop.evaluate_job(name, None, cluster.now_s + 1)
+    plan = cluster.loop.plan_cycle(list(cluster.nodes.values()), cluster.now_s + 1)
+    assert [action.job for action in plan.rescales] == ["large", "small"]
 
 
 @pytest.mark.parametrize("subtask_count", [200, 3000])

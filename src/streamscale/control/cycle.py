@@ -21,6 +21,7 @@ from streamscale.scheduler.steps import MAX_STEP_S
 # A cycle starts no search for another job once its searches have cost this much. The others follow in the next cycles.
 MAX_SEARCH_COST_S = 0.25
 _MIN_PHASE_COST_S = 0.05  # that each kind of move gets even so
+_MAX_SMALL_JOB_SUBTASK_COUNT = 100
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -78,6 +79,7 @@ class Cycle:
         self.postponed_resizes: set[str] = set()
         self._new_node_ids: list[str] = []
         self._max_search_cost_s = ledger.search_cost_s + MAX_SEARCH_COST_S
+        self._max_small_job_cost_s = math.inf
 
     @cached_property
     def used_slot_count(self) -> int:
@@ -104,6 +106,15 @@ class Cycle:
         is_postponed = self.ledger.search_cost_s >= self._max_search_cost_s
         self.has_postponed_search |= is_postponed
         return is_postponed
+
+    def postpone_resize(self, job: ManagedJob) -> bool:
+        """Like postpone_search, but a few small jobs are planned even after a large one has used up the cycle."""
+        cost_s = self.ledger.search_cost_s
+        if cost_s >= self._max_search_cost_s and sum(job.parallelism.values()) <= _MAX_SMALL_JOB_SUBTASK_COUNT:
+            self._max_small_job_cost_s = min(self._max_small_job_cost_s, cost_s + _MIN_PHASE_COST_S)
+            if cost_s < self._max_small_job_cost_s:
+                return False
+        return self.postpone_search()
 
     def begin_phase(self) -> None:
         """Call it before another kind of move is planned, so that a surge of the earlier kinds does not starve it."""

@@ -79,7 +79,7 @@ class Resizer:
         is_cut = move.cause == "policy" and job.decision is not None and job.decision.refusal == "cluster_capacity"
         if is_cut and not move.rebalance_groups and not is_worth_moving(job, move.demand, cycle.now_s):
             return "cluster_capacity"
-        if cycle.postpone_search():
+        if cycle.postpone_resize(job):
             cycle.postponed_resizes.add(job.view.name)
             return refusal
         move = msgspec.structs.replace(move, max_load=math.inf if _may_overcommit(job, move) else job.overload_limit)
