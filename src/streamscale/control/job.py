@@ -38,6 +38,7 @@ SMALL_JOB_SLOTS = 0.2
 # Few jobs of a large fleet can be that large. There, new jobs reserve an equal part of FLEET_SLOTS, or the minimum.
 FLEET_SLOTS = 4.0
 MIN_SMALL_JOB_SLOTS = 0.01
+MIN_SHIFTED_PARTITION_COUNT = 3  # of each subtask
 
 
 class ManagedJob:
@@ -266,12 +267,13 @@ class ManagedJob:
                 self._is_divisible(name, metrics),
                 self.hot_subtasks.hot_shares.get(name, ()),
                 previous.worker_memory_bytes,
+                self._can_shift(name, metrics),
             )
             if not _are_slots_close(slots, group.get_current_slots()):
                 self._measured_slots[name] = group.get_current_slots()
             is_changed |= not (
                 _are_slots_close(slots, previous.reserved_slots)
-                and demand[name].is_divisible == previous.is_divisible
+                and (demand[name].is_divisible, demand[name].can_shift) == (previous.is_divisible, previous.can_shift)
                 and _are_hot_slots_close(demand[name].get_hot_slots(), previous.get_hot_slots())
                 and math.isclose(group.state_bytes, previous.state_bytes, rel_tol=LOAD_TOLERANCE)
             )
@@ -322,6 +324,13 @@ class ManagedJob:
         return is_group_divisible(
             demand.reserved_slots * self.target_utilization, key_group_slots, count / demand.parallelism
         )
+
+    def _can_shift(self, group: str, metrics: JobMetrics | None) -> bool:
+        """A shift needs less precision than a share: it only has to take a part of a slow subtask's partitions."""
+        if metrics is None or group not in metrics.operators:
+            return self.demand[group].can_shift
+        source = metrics.operators[group]
+        return not source.hot_key and source.partition_count >= MIN_SHIFTED_PARTITION_COUNT * source.subtask_count > 0
 
     def _apply_worker_memory(self, demand: JobDemand) -> JobDemand:
         size_bytes = self.view.worker_memory_bytes

@@ -214,7 +214,10 @@ def _get_requested_move(job: ManagedJob, allow_catch_up: bool) -> Move | None:
         else:
             demand[name] = GroupDemand(group.parallelism, group.reserved_slots, group.state_bytes, current.is_divisible)
         demand[name] = msgspec.structs.replace(
-            demand[name], hot_shares=current.hot_shares, worker_memory_bytes=current.worker_memory_bytes
+            demand[name],
+            hot_shares=current.hot_shares,
+            worker_memory_bytes=current.worker_memory_bytes,
+            can_shift=current.can_shift,
         )
     # steady_parallelism is not damped, so a difference that would be no overload is left alone.
     if is_reclaimed and all(

@@ -56,6 +56,7 @@ class GroupDemand(msgspec.Struct, frozen=True):
     is_divisible: bool = True  # False if a key group is too large for its subtasks to get chosen shares
     hot_shares: HotShares = ()
     worker_memory_bytes: int = WORKER_MEMORY_BYTES  # of each worker of the job, whichever groups it runs
+    can_shift: bool = False  # True if shifts can relieve its subtasks, even if it is not divisible
 
     @property
     def subtask_slots(self) -> float:

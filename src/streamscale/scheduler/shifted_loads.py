@@ -23,7 +23,7 @@ def compute_unrelieved_peak_load(
         return peak_load
     worker_speeds, groups = layout.get_speeds(speeds), [demand[name] for name in layout.names]
     is_spread = np.array([len(set(layout.nodes[members].tolist())) > 1 for members in layout.is_member])
-    is_shifted = is_spread & [group.is_divisible for group in groups]
+    is_shifted = is_spread & [group.is_divisible or group.can_shift for group in groups]
     if not is_shifted.any() or any(group.hot_shares for group in groups):
         return peak_load
     group_indexes, workers = layout.is_member.nonzero()
