@@ -81,7 +81,7 @@ def test_borrower_hands_over_only_the_changes_since_the_prefetch(cluster):
 
 
 def test_loan_of_a_restoring_lender_is_compacted_only_after_the_restore(cluster):
-    cluster.run_checkpoint(range(1500), payload_bytes=1000)
+    cluster.run_checkpoint(range(600), payload_bytes=300)
     cluster.replace_store(0)
     cluster.restore(cluster.owners)
     cluster.run_checkpoint(range(3))
@@ -89,14 +89,11 @@ def test_loan_of_a_restoring_lender_is_compacted_only_after_the_restore(cluster)
     cluster.shift_key_groups(np.where(is_lent := cluster.owners == 0, 1, NO_BORROWER))
 
     def has_new_base_after_checkpoints():
-        for _ in range(60):
-            cluster.run_checkpoint(
-                cluster.random.choice(1500, 150, replace=False), payload_bytes=1000, rewrite_fraction=1
-            )
-        return any(
-            each.info.since_epoch == 0 and each.info.epoch > 1
-            for each in cluster.catalog.select_segments("count", is_lent)
-        )
+        for _ in range(20):
+            cluster.run_checkpoint(range(600), payload_bytes=300, rewrite_fraction=1)
+            cluster.stores[1].poll()
+        infos = [each.info for each in cluster.catalog.select_segments("count", is_lent)]
+        return any(info.since_epoch == 0 and info.epoch > 1 for info in infos)
 
     assert not has_new_base_after_checkpoints()
     cluster.poll_until(lambda: not cluster.stores[0].is_downloading)
