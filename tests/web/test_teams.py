@@ -52,7 +52,7 @@ def test_dashboard_filters_4000_jobs_by_team_and_a_teams_link_shows_only_its_job
         expect(page.get_by_role("alert")).to_contain_text("only for jobs named team-8.NAME")
 
 
-def test_job_page_shows_nodes_loads_and_a_lost_node(page, tmp_path):
+def test_job_page_shows_nodes_loads_a_lost_node_and_the_full_limit(page, tmp_path):
     with start_cluster(tmp_path, max_nodes=2, node_size=NodeSize(slot_count=1)) as cluster:
         fleet = FleetDirectory(cluster, tmp_path / "fleet")
         fleet.teams = {"ads": {"slot_quota": 2}}
@@ -60,10 +60,13 @@ def test_job_page_shows_nodes_loads_and_a_lost_node(page, tmp_path):
         fleet.apply_fleet()
         job.log.set_rate(1000)
         wait_for_state(job.client, job.name)
+        fleet.add_job("ads.waiting", bounds={"count": "2:2"})
+        fleet.apply_fleet()
         page.goto(format_dashboard_url(job.client.leader_url, cluster.credentials))
         teams = page.get_by_role("region", name="Teams")
         expect(teams.locator("td[data-title='Node time']")).to_have_text(re.compile(r"[1-9][\d.]* s"))
         expect(teams.locator("td[data-title=Saved]")).to_have_text(re.compile(r"[1-9]\d%"))
+        expect(page.get_by_role("region", name="Jobs")).to_contain_text("Team 'ads' has reached its slot_quota of 2.")
 
         page.get_by_role("link", name="ads.busy").click()
         nodes, node_ids = page.get_by_role("region", name="Nodes"), sorted(cluster.get_agents())

@@ -5,7 +5,7 @@ import re
 from datetime import UTC, date, datetime, time, timedelta
 from typing import Any
 
-from streamscale.autoscaler.settings import DAY_S, POLICY_NAMES, WEEK_S, JobSettings
+from streamscale.autoscaler.settings import DAY_S, POLICY_NAMES, PRIORITIES, WEEK_S, JobSettings
 from streamscale.cli.arguments import parse_assignment, parse_number, parse_positive_count
 from streamscale.errors import InvalidInputError
 from streamscale.time_zones import load_time_zone
@@ -18,6 +18,7 @@ RESETTABLE_SETTINGS = {
     "target-utilization": "target_utilization",
     "freshness-target-s": "freshness_target_s",
     "slot-quota": "slot_quota",
+    "priority": "priority",
     "bounds": "bounds",
     "schedule": "schedules",
     "no-scale-down": "no_scale_down_periods",
@@ -46,6 +47,7 @@ def add_settings_arguments(parser: argparse.ArgumentParser) -> None:
         help=f"how far output may trail the source; initially {defaults.freshness_target_s:g}",
     )
     group.add_argument("--slot-quota", type=parse_number, metavar="SLOTS", help="the most slots that the job reserves")
+    group.add_argument("--priority", choices=PRIORITIES, help="for the slots of a full cluster; initially normal")
     group.add_argument(
         "--bounds",
         type=_parse_bounds,
@@ -75,7 +77,7 @@ def add_settings_arguments(parser: argparse.ArgumentParser) -> None:
 
 def build_settings_patch(arguments: argparse.Namespace) -> dict[str, Any]:
     """Return the given options as a JSON merge patch of JobSettings."""
-    names = ("policy", "target_utilization", "freshness_target_s", "slot_quota", "advisory")
+    names = ("policy", "target_utilization", "freshness_target_s", "slot_quota", "priority", "advisory")
     patch = {name: value for name in names if (value := getattr(arguments, name)) is not None}
     if arguments.bounds:
         patch["bounds"] = dict(arguments.bounds)

@@ -94,6 +94,8 @@ def print_explanation(detail: JobDetail) -> None:
         print_text(f"\nDecision ({detail.decision_action}): {detail.decision_reason}")
     else:
         print_text(f"{detail.status.name} is {detail.status.state} and has no current decision.")
+        if detail.status.state == "pending" and detail.status.reason:
+            print_text(detail.status.reason)
     if headroom := detail.headroom:
         print_text(f"Headroom: sized for a utilization of {headroom.target_utilization:.0%}. {headroom.reason}")
         print_text(f"Freshness budget: {headroom.over_target_s:.0f} s of {headroom.budget_s:.0f} s a day spent.")
@@ -148,6 +150,7 @@ def print_settings(settings: JobSettings) -> None:
         ("target-utilization", f"{settings.target_utilization:g}" if settings.target_utilization else "automatic"),
         ("freshness-target-s", f"{settings.freshness_target_s:g}"),
         ("slot-quota", format_value(settings.slot_quota, "g")),
+        ("priority", settings.priority),
     ]
     for name, bounds in settings.bounds.items():
         rows.append(("bounds", f"{name}={bounds.min_parallelism or ''}:{bounds.max_parallelism or ''}"))

@@ -11,6 +11,7 @@ from streamscale.control.actions import CyclePlan, Outcome
 from streamscale.control.consolidation import SurplusObserver
 from streamscale.control.cycle import Cycle, isolate_errors
 from streamscale.control.evictions import SlowNodeObserver, evict_jobs, reserve_replacement
+from streamscale.control.grants import SlotGrants, get_priority_index
 from streamscale.control.job import ManagedJob
 from streamscale.control.lost_workers import LostWorkerObserver
 from streamscale.control.node_speeds import NodeSpeeds
@@ -62,6 +63,7 @@ class ControlLoop:
         self._outcomes: dict[str, Outcome] = {}  # by job: that of the latest decision that did not fit
         self._recorded_outcomes: dict[str, object] = {}
         self._shortages = Shortages()
+        self.grants = SlotGrants(settings)
 
     @property
     def has_pending_resizes(self) -> bool:
@@ -97,6 +99,8 @@ class ControlLoop:
                 self._changed_jobs.add(view.name)
             elif job.update_view(view, now_s):
                 self._changed_jobs.add(view.name)
+            if view.placement and self.grants.record_job(job):
+                self._changed_jobs.add(view.name)
             if needs_resizing(job):
                 self._resizing_jobs.add(view.name)
 
@@ -112,6 +116,7 @@ class ControlLoop:
         self._planned_growth_slots.pop(name, None)
         self._recorded_outcomes.pop(name, None)
         self._shortages.remove_job(name)
+        self.grants.remove_job(name)
         self._overloads.remove_job(name)
         self._jobs_on_suspect_nodes.discard(name)
         self.provisioner.remove_job(name)
@@ -128,6 +133,10 @@ class ControlLoop:
             if metrics is not None and metrics.generation == job.view.generation:
                 metrics = self._normalize_metrics(job, metrics, now_s)
             if job.make_decision(metrics, now_s, self.settings):
+                self._changed_jobs.add(name)
+            if self.grants.record_job(job):
+                job.update_environment(self._build_environment(job.view))
+                job.make_decision(None, now_s, self.settings)
                 self._changed_jobs.add(name)
             if job.decision:
                 self.provisioner.record_decision(name, job.decision)
@@ -147,6 +156,9 @@ class ControlLoop:
         self._update_ledger(nodes, now_s)
         plan = self._plan
         cycle = Cycle(self.settings, self._ledger, self.jobs, plan.errors, now_s, max_start_count)
+        ready_slots = sum([each.capacity.slot_count for each in nodes if each.is_ready and not each.is_draining])
+        if self.grants.update_capacity(self.settings, ready_slots):
+            self._pending_moves.discard_moves()
         self._pending_moves.resume_moves(cycle)
         refusals = self._plan_moves(cycle)
         if cycle.underprovisioned_jobs and self._reclaim_unused_slots(cycle.underprovisioned_jobs | refusals.keys()):
@@ -158,6 +170,8 @@ class ControlLoop:
             refusals = self._plan_moves(cycle)
         billed_node_ids = {node.node_id for node in nodes if now_s >= node.requested_at_s + self.settings.min_billing_s}
         releasable_node_ids = set() if cycle.deferred_starts or cycle.has_postponed_search else billed_node_ids
+        if self.grants.is_lending_slots:
+            releasable_node_ids = set()
         if not self.settings.are_requests_failing:
             growth_slots = sum(self._planned_growth_slots.values()) + self.provisioner.claims.usable_slots
             self._surplus.release_nodes(cycle, releasable_node_ids, growth_slots)
@@ -166,6 +180,7 @@ class ControlLoop:
             self.jobs[name].set_pending(name in waiting_jobs, now_s)
         self._pending_jobs = waiting_jobs
         self._pending_moves.record_moves(cycle)
+        self.grants.record_cycle(cycle)
         self._withdraw_moves(now_s)
         self._collect_actions(cycle, refusals)
         self.provisioner.plan_nodes(cycle, releasable_node_ids, plan)
@@ -215,6 +230,7 @@ class ControlLoop:
             node_startup_s=settings.node_startup_s,
             slots_per_node=capacity.slot_count,
             disk_per_node_bytes=min(disk_sizes, default=capacity.disk_bytes),
+            slot_grant=self.grants.grants.get(view.name),
         )
         if view.restarts_to_rescale:  # it pauses for the whole rescale
             return msgspec.structs.replace(environment, rescale_pause_s=environment.rescale_duration_s)
@@ -277,13 +293,18 @@ class ControlLoop:
         if shortages:
             names.update(name for name, job in self.jobs.items() if has_catch_up_subtasks(job))
         jobs = sorted((self.jobs[name] for name in names), key=get_queue_position)
+        jobs = self.grants.admit_jobs(jobs, cycle)
+        self._resizing_jobs = {job.view.name for job in jobs if needs_resizing(job)}
         jobs = [job for job in jobs if not (self._overloads.must_shed_load(job) and job.is_scaling_down)]
         refusals: dict[str, RefusalReason] = {}
 
         def resize_jobs(is_catching_up: bool) -> None:
             for job in jobs:
                 with isolate_errors(job.view.name, cycle.errors):
-                    allow_catch_up = shortages <= {job.view.name}
+                    index = get_priority_index(job)
+                    allow_catch_up = all(
+                        name == job.view.name or get_priority_index(self.jobs[name]) > index for name in shortages
+                    )
                     is_for_backlog = has_catch_up_subtasks(job) and not (job.needs_growth or job.later_steps)
                     is_selected = (allow_catch_up and is_for_backlog) == is_catching_up
                     if is_selected and (refusal := self._resizer.plan_resize(cycle, job, allow_catch_up)):

@@ -11,6 +11,7 @@ from streamscale.autoscaler.decision import Decision, Headroom, Hold, OperatorEx
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.api import JobStatus, TimelinePoint
 from streamscale.cluster.controller.archive import FLEET_NAME, Archive
+from streamscale.cluster.controller.capacity_limits import describe_pending_job
 from streamscale.cluster.controller.job_changes import satisfies_bounds
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
@@ -63,7 +64,8 @@ class AutoscalingDriver:
     def build_status(self, job: TrackedJob, now_s: float) -> JobStatus:
         managed, error = self.loop.jobs.get(job.name), self._nodes.provisioning_error
         reserved_slots = get_total_slots(managed.demand) if managed and job.placement else 0.0
-        return job.build_status(reserved_slots, f"Waiting for nodes: {error}" if error else "Waiting for nodes.", now_s)
+        pending_reason = describe_pending_job(self.loop, job.name, error, len(self._nodes.nodes))
+        return job.build_status(reserved_slots, pending_reason, now_s)
 
     def get_decision(self, name: str) -> Decision | None:
         outcome = self.loop.get_outcome(name)

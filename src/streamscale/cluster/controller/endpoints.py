@@ -17,6 +17,7 @@ from streamscale.checkpoint.repair import find_damaged_shards
 from streamscale.cluster import api
 from streamscale.cluster.controller.access import CLUSTER_CALLER, Caller, Scope
 from streamscale.cluster.controller.archive import FLEET_NAME
+from streamscale.cluster.controller.capacity_limits import describe_slot_limit
 from streamscale.cluster.controller.change_tokens import ChangeToken, create_token
 from streamscale.cluster.controller.job_changes import (
     get_submitted_graph,
@@ -191,6 +192,7 @@ async def get_job(leader: Leader, name: str) -> api.JobDetail:
         headroom=leader.driver.get_headroom(name),
         spare_reason=leader.driver.loop.spare_status.reason,
         holds=leader.driver.list_holds(name),
+        messages=list(filter(None, [describe_slot_limit(leader.driver.loop, name)])),
     )
     loop, bottleneck = leader.driver.loop, ""
     if name in loop.jobs and job.placement:

@@ -100,6 +100,7 @@ class Leader:
         return statuses + [job.get_detail(now_s).status for job in self.external.jobs.values()]
 
     async def run_loops(self) -> None:
+        self.driver.loop.grants.team_quotas = self.teams.slot_quotas
         await self.archive.load_records()
         if sizer := self.archive.records[FLEET_NAME].spare_sizer:
             self.driver.loop.provisioner.spare_pool.sizer = sizer
@@ -140,6 +141,7 @@ class Leader:
         while True:
             async with self._loop_lock:
                 started_s = time.monotonic()
+                self.driver.loop.grants.team_quotas = self.teams.slot_quotas
                 await self.driver.run_cycle()
                 duration_s = time.monotonic() - started_s
             if duration_s > SLOW_CYCLE_S:
