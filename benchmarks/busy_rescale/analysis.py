@@ -54,11 +54,11 @@ def print_analysis(tables, run):
             print(f"  Wait for uploads: median {np.median(waits_s):.2f} s, maximum {waits_s.max():.2f} s")
         share_times_s, shares = compute_carried_shares(tables, start_s)
         final_shares = shares[(end_s <= share_times_s) & (share_times_s <= origin_s + duration_s)]
-        if final_shares.any():
-            final_share = np.median(final_shares)
-            carried = np.interp(np.add(start_s, SHARE_TIMES_S), share_times_s, shares / final_share)
+        if len(final_shares) and (final_share := np.median(final_shares)):
+            ages_s = [each for each in SHARE_TIMES_S if start_s + each < origin_s + duration_s]
+            carried = np.interp(np.add(start_s, ages_s), share_times_s, shares / final_share)
             print(
                 f"  New workers had keyed records after {share_times_s[shares > 0][0] - start_s:.1f} s; of their share",
-                ", ".join(f"{each:.0%} after {time_s} s" for each, time_s in zip(carried, SHARE_TIMES_S, strict=True)),
+                ", ".join(f"{each:.0%} after {time_s} s" for each, time_s in zip(carried, ages_s, strict=True)),
             )
     print(f"Over 5 s for {(freshness_s > 5).mean() * duration_s:.1f} s; attempts: {len(set(tables['commit'].attempt))}")

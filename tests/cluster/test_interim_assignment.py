@@ -2,9 +2,12 @@
 
 import os
 import signal
+from pathlib import Path
+
+import pytest
 
 from streamscale.checkpoint.reader import CommitReader
-from streamscale.scenario.bench.wrapping import build_preload_environment, wrap_on_import
+from streamscale.scenario.bench.wrapping import build_preload_environment, wrap_modules, wrap_on_import
 from streamscale.storage.factory import open_store
 from tests.support.cluster import CountingJob, start_cluster, wait_for_state
 from tests.support.waiting import wait_until
@@ -53,4 +56,51 @@ def test_controller_moves_the_state_of_an_interrupted_scale_up(tmp_path):
         wait_until(has_moved_state, timeout_s=120)
         assert set(assignments[-1].get_owners("count").tolist()) == {0, 1, 2}
         assert [each.action for each in job.client.get_history(job.name)].count("migrate") == 1
+        job.verify_output()
+
+
+def kill_worker_once():
+    """Runs in each process. The first worker that returns from $KILLED_METHOD dies. A kept loan leaves a file."""
+    directory, (module, method) = Path(os.environ["MARKER_DIRECTORY"]), os.environ["KILLED_METHOD"].split(":")
+
+    def wrap_method(function):
+        def call_method(*arguments):
+            result = function(*arguments)
+            if not (directory / "killed").exists():
+                (directory / "killed").touch()
+                os.kill(os.getpid(), signal.SIGKILL)
+            return result
+
+        return call_method
+
+    def wrap_keeping(function):
+        return lambda *arguments: (function(*arguments), (directory / "kept").touch())
+
+    wrap_modules({"streamscale.cluster.coordinator.rescaling.interim": {"MIN_SUBTASK_BYTES": lambda _: 0}})
+    wrap_modules({f"streamscale.engine.state.{module}": {method: wrap_method}})
+    wrap_modules({"streamscale.engine.state.loans": {"LoanBook.keep_key_groups": wrap_keeping}})
+
+
+@pytest.mark.parametrize(
+    "killed_method",
+    [
+        "lent_values:LentValues.read_values",  # a lender
+        "loan_downloads:LoanDownloader.start_copies",  # an added subtask, during its download
+        "loans:LoanBook.keep_key_groups",  # and at the final switch
+    ],
+)
+def test_added_subtasks_keep_their_loans_after_a_lost_worker(tmp_path, killed_method):
+    variables = {"MARKER_DIRECTORY": str(tmp_path), "KILLED_METHOD": killed_method}
+    environment = build_preload_environment(kill_worker_once, os.getcwd()) | variables
+    with start_cluster(tmp_path / "cluster", environment=environment) as cluster:
+        job = CountingJob(cluster)
+        job.submit({"payload_bytes": "10000"}, settings_patch={"paused": True})
+        wait_for_state(job.client, job.name)
+        job.log.append_events(1000)
+        wait_until(lambda: len(job.output.read_records()) == 1000)
+        job.log.set_rate(100)
+        job.client.rescale_job(job.name, {"count": 3})
+        wait_until(lambda: (tmp_path / "kept").exists(), timeout_s=120)
+        assert (tmp_path / "killed").exists()
+        job.log.append_events(2000)
         job.verify_output()

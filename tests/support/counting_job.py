@@ -1,7 +1,8 @@
 """A job file that numbers each key's events. tests.support.cluster.EventLog controls its input.
 
 Parameters: `log`, the EventLog's path; `cost_us`, the time that `count` blocks per record; `label`, copied
-to each output record; `key_groups`. While the variable `error` is set, `count` raises it.
+to each output record; `key_groups`; `payload_bytes`, of a value that each key keeps and verifies.
+While the variable `error` is set, `count` raises it.
 """
 
 import json
@@ -15,6 +16,7 @@ PARTITION_COUNT = 4
 KEY_COUNT = 1000
 
 context = get_context()
+PAYLOAD_BYTES = int(context.parameters.get("payload_bytes", 0))
 
 
 def count_events(log, now_s):
@@ -49,10 +51,21 @@ class EventSource(Source):
         return SourceBatch(batch, np.concatenate(offsets), [len(part) for part in offsets], next_offsets)
 
 
+def verify_payloads(batch, state):
+    keys = dict(zip(state.key_indexes.tolist(), batch.keys.tolist(), strict=True))
+    expected = [str(keys[index]).encode().ljust(PAYLOAD_BYTES) for index in range(len(keys))]
+    for payload, count, value in zip(state["payload"], state["count"], expected, strict=True):
+        assert payload == (value if count else b"")
+    if not state["count"].all():
+        state["payload"] = expected
+
+
 def count_batch(batch, state):
     if error := context.variables.get("error"):
         raise RuntimeError(error)
     time.sleep(len(batch) * float(context.parameters.get("cost_us", 0)) / 1e6)
+    if PAYLOAD_BYTES:
+        verify_payloads(batch, state)
     totals, counts = state["count"], []
     for index in state.key_indexes.tolist():
         totals[index] += 1
@@ -62,4 +75,5 @@ def count_batch(batch, state):
 
 
 job = Job("counter", key_groups=int(context.parameters.get("key_groups", 64)))
-job.source("events", EventSource()).process_batches("count", count_batch, state={"count": np.int64}).sink("output")
+columns = {"count": np.int64} | ({"payload": bytes} if PAYLOAD_BYTES else {})
+job.source("events", EventSource()).process_batches("count", count_batch, state=columns).sink("output")
