@@ -57,6 +57,7 @@ class RescaleLoans:
         self._downloads = defaultdict[tuple[str, int], _Download](_Download)  # by group and worker
         self._kept = {group: np.zeros(len(each.owners), bool) for group, each in self._loans.items()}
         self._is_leaving = {}  # by group and worker
+        self._unsettled_groups = set(self._loans)  # those that may have a loan which must return
         self._prefetch_epoch = last_epoch
         self._progress_at_s = now_s
         for group, each in loans.items():
@@ -123,6 +124,7 @@ class RescaleLoans:
         """Call it before the group's loans adopt holders."""
         if (loans := self._loans.get(group)) is None:
             return
+        self._unsettled_groups.add(group)
         is_moved = (holders != loans.holders) & (loans.next_owners != loans.owners)
         if (is_moved & ((holders == loans.next_owners) | (loans.holders == loans.next_owners))).any():
             self._prefetch_epoch = max(self._prefetch_epoch, epoch)
@@ -149,9 +151,8 @@ class RescaleLoans:
             loans.is_filling = False
 
     def _has_due_returns(self) -> bool:
-        return any(
-            len(each.lent_key_groups) and self._select_due_returns(group).any() for group, each in self._loans.items()
-        )
+        self._unsettled_groups = {group for group in self._unsettled_groups if self._select_due_returns(group).any()}
+        return bool(self._unsettled_groups)
 
     def _select_due_returns(self, group: str) -> KeyGroupMask:
         """A borrower that leaves hands the other key groups over to their next owners."""

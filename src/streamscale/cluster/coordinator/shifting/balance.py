@@ -126,12 +126,13 @@ class GroupBalancer:
 
     def plan_holders(self) -> Holders:
         loans, limits = self._loans, self._limits
+        if loans.is_filling:
+            self._fill_empty_workers()
         overloaded = np.flatnonzero(limits.loads > self._threshold)
         for worker in overloaded[np.argsort(-limits.loads[overloaded])].tolist():
             self._relieve_worker(worker)
-        if loans.is_filling:
-            self._fill_empty_workers()
-        for owner in np.unique(loans.owners[loans.lent_key_groups]).tolist():
+        recallable = loans.lent_key_groups[~loans.is_empty[loans.holders[loans.lent_key_groups]]]
+        for owner in np.unique(loans.owners[recallable]).tolist():
             self._recall_loans(owner)
         return self._holders
 
@@ -162,10 +163,12 @@ class GroupBalancer:
         candidates = np.flatnonzero(loans.select_fill_candidates() & (self._holders == loans.owners))
         for worker in np.unique(loans.next_owners[candidates]).tolist():
             own = candidates[loans.next_owners[candidates] == worker]
-            lenders = np.unique(loans.owners[own])
+            lenders, min_bytes = np.unique(loans.owners[own]), loans.state_bytes[own].min()
             for lender in lenders[np.argsort(-limits.loads[lenders])].tolist():
                 room = (self._threshold - limits.loads[worker]) / self._costs.recent_loads[worker]
                 self._move_key_groups(lender, worker, own[loans.owners[own] == lender], room)
+                if limits.free_bytes[worker] < min_bytes or limits.transfer_budgets_s[worker] <= 0:
+                    break
 
     def _lend_key_groups(self, lender: int, borrower: int, max_fraction: float) -> float:
         loans, own = self._loans, self._loans.get_own_key_groups(lender)
