@@ -51,6 +51,17 @@ def test_lasting_speed_among_fluctuating_nodes_is_left_to_shifts():
     assert estimator.list_fluctuating_nodes() == {"n0"}
 
 
+def test_long_transfer_during_which_only_slow_nodes_are_observed_keeps_the_variation():
+    estimator = NodeSpeeds()
+    list(observe_slow_periods(estimator, 0, 100))
+    variation = estimator.variation
+    for now_s in range(100, 400):
+        observations = dict.fromkeys(NODE_IDS[now_s % 3 : 9 : 3], NodeObservation(0.6, [], [], False, True))
+        estimator.add_observations("job", observations, now_s)
+        estimator.update_nodes(NODE_IDS, NODE_IDS, now_s)
+    assert estimator.variation == variation > 0
+
+
 def test_one_failing_node_is_no_variation():
     estimator = NodeSpeeds()
     for now_s in range(100):

@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable, Mapping
 
 import msgspec
 
+from streamscale.autoscaler.holds import RunningMean
 from streamscale.autoscaler.samples import MIN_INTERVAL_S
 from streamscale.control.speed_estimate import MEMORY_S, SpeedEstimate
 from streamscale.control.work_comparison import NodeObservation
@@ -13,6 +14,7 @@ from streamscale.scheduler.ledger import MIN_USABLE_SPEED, SLOW_NODE_SPEED
 
 # The deepest common slow periods are this many times the variation: they are rare, and it is a root mean square.
 _SLOW_PERIOD_DEPTH = 6.0
+_VARIATION_SAMPLE_COUNT = 600
 _MIN_COMMON_RATIO = 0.45  # shifts and headroom cannot bridge a deeper one
 
 
@@ -30,6 +32,7 @@ class NodeSpeeds:
         self.speeds: dict[str, float] = {}  # the lasting ones, unless 1
         # The root mean square by which nodes fall short of their lasting speeds. It is 0 on steady machines.
         self.variation = 0.0
+        self._variances: dict[str, RunningMean] = {}  # over samples; it outlasts an estimate that is not observed
         self._estimates: dict[str, SpeedEstimate] = {}
         self._observations: dict[str, dict[str, tuple[float, NodeObservation]]] = {}  # then by job, with the time
         self._lowest_speeds: dict[str, tuple[float, float]] = {}  # (speed, when it was last slow)
@@ -89,7 +92,7 @@ class NodeSpeeds:
         self._median_core_share = statistics.median_high(
             [self._core_shares.get(key, 1.0) for key in used_node_ids] or [1]
         )
-        self._update_variation()
+        self._update_variation(node_ids)
         for node_id, speed in self.speeds.items():
             if speed < SLOW_NODE_SPEED:
                 self._lowest_speeds[node_id] = min(speed, self._lowest_speeds.get(node_id, (1.0, 0.0))[0]), now_s
@@ -99,10 +102,10 @@ class NodeSpeeds:
             if node_id in node_ids and now_s - time_s < MEMORY_S
         }
 
-    def _update_variation(self) -> None:
+    def _update_variation(self, node_ids: Collection[str]) -> None:
         """The worst node is left out: one that fails says nothing about the others."""
-        estimates = self._estimates.values()
-        sums = sorted([(each.variance * each.sample_count, each.sample_count) for each in estimates])[:-1]
+        self._variances = {key: each for key, each in self._variances.items() if key in node_ids}
+        sums = sorted([(each.value * each.duration_s, each.duration_s) for each in self._variances.values()])[:-1]
         sample_count = sum([count for _, count in sums])
         self.variation = round(math.sqrt(sum([total for total, _ in sums]) / max(sample_count, 1)), 2)
 
@@ -111,6 +114,9 @@ class NodeSpeeds:
         sample = min(_pool_observations(observations, core_share / self._median_core_share), 1 / SLOW_NODE_SPEED)
         estimate = self._estimates[node_id]
         estimate.add_sample(sample, any(each.holds_job_back for each in observations), now_s, self.common_ratio)
+        if not any(each.is_transferring for each in observations):
+            shortfall, variance = max(0.0, 1 - estimate.current_speed / estimate.speed), self._variances.get(node_id)
+            self._variances[node_id] = (variance or RunningMean()).add_value(shortfall**2, 1, _VARIATION_SAMPLE_COUNT)
         if estimate.speed != 1:
             self.speeds[node_id] = estimate.speed
         else:

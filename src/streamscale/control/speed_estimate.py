@@ -13,7 +13,6 @@ _FLUCTUATION = 0.2  # a sample that differs from the speed by more is no measure
 # A step is confirmed once its deviations beyond _RESOLUTION have this sum, which half speed reaches in three samples.
 _STEP_THRESHOLD = 1.5
 _MIN_STEP_SAMPLE_COUNT = 3  # a single stall can span two samples
-_VARIATION_SAMPLE_COUNT = 600
 
 
 class SpeedEstimate:
@@ -28,7 +27,6 @@ class SpeedEstimate:
         self._samples = deque([speed] * _WINDOW_COUNT, _WINDOW_COUNT)  # newest first
         self._step_sum, self._step_sample_count = 0.0, 0
         self._speed_before_step = 0.0  # 0 unless the speed is that of a step
-        self.variance, self.sample_count = 0.0, 0  # the mean squared fraction by which current_speed is below speed
 
     @property
     def current_speed(self) -> float:
@@ -43,8 +41,6 @@ class SpeedEstimate:
         """common_ratio is the fraction of their speeds to which nodes commonly fall."""
         self.sampled_at_s = now_s
         self._samples.appendleft(sample)
-        self.sample_count = min(self.sample_count + 1, _VARIATION_SAMPLE_COUNT)
-        self.variance += (max(0.0, 1 - self.current_speed / self.speed) ** 2 - self.variance) / self.sample_count
         if holds_job_back and (excess := math.log(common_ratio * self.speed / sample) - _RESOLUTION) > 0:
             self._step_sum += min(excess, _STEP_THRESHOLD / _MIN_STEP_SAMPLE_COUNT)
             self._step_sample_count += 1

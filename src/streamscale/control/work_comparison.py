@@ -63,6 +63,7 @@ class NodeObservation(NamedTuple):
     # The same for each forward group that mostly waits, perhaps for one service. A slow processor hardly delays them.
     waiting: list[float]
     holds_job_back: bool  # it has a saturated worker that shifts do not relieve, or is crowded
+    is_transferring: bool = False  # such a node is observed only while it is slow
 
 
 class Bottleneck(NamedTuple):
@@ -111,8 +112,10 @@ class WorkComparison:
             observation = _observe_node(node_workers, node_id in limiting_ids or get_workers_per_slot(node_id) > 1)
             # Without its waits for a core, an observation is only an upper bound of the speed.
             is_slow = max(observation.computing or observation.waiting or [observation.core_share]) < SLOW_NODE_SPEED
-            if is_slow or node_id not in transferring_ids:
+            if node_id not in transferring_ids:
                 observations[node_id] = observation
+            elif is_slow:
+                observations[node_id] = observation._replace(is_transferring=True)
         return observations
 
     def find_straggler_nodes(self, max_speed: float) -> set[str] | None:

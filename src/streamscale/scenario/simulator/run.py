@@ -1,5 +1,6 @@
 """Runs a scenario in virtual time."""
 
+import itertools
 import math
 
 import msgspec
@@ -58,6 +59,11 @@ class Simulation:
         self.step_count = math.ceil(table.duration_s / self.step_s)
         cycle_interval_s = float(np.clip(table.duration_s / PREFERRED_CYCLE_COUNT, *CYCLE_INTERVAL_RANGE_S))
         self._steps_per_cycle = max(1, round(cycle_interval_s / self.step_s))
+        if scenario.node_speeds and cycle_interval_s > CYCLE_INTERVAL_RANGE_S[0]:
+            # Otherwise the controller would sample the same few rows in each repetition of the speeds.
+            period_steps = round(scenario.node_speeds.end_times_s[-1] / self.step_s)
+            counts = itertools.count(self._steps_per_cycle)
+            self._steps_per_cycle = next(count for count in counts if math.gcd(count, max(period_steps, 1)) == 1)
         self._steps_per_capacity_check = max(1, round(CAPACITY_INTERVAL_S / self.step_s))
         settings = ClusterSettings(
             self._capacity,
