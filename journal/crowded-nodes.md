@@ -23,7 +23,8 @@ On two cores, beside 210 processes that need 0.85 cores in such bursts, a busy l
 | **CPU affinity** | Chosen. It needs no privilege, is reversible, and delays no message |
 
 The agent protects whole cores for the busy workers, and also lets the largest of the others use them, up to what those cores can carry. So a worker of 0.3 cores
-does not take a whole core from the rest.
+does not take a whole core from the rest. A worker with a backlog looks busy, and three of them would have left hundreds of others one core. So the agent remembers
+the small workers' load for about a minute, and confines only as many as the remaining cores can carry.
 
 Measured with `bench` on two cores, which also ran the control plane: one job of 0.7 cores and 150 of 45 events/s, for 60 s, one run each.
 

@@ -30,6 +30,14 @@ def test_both_sets_of_cores_can_carry_their_workers(busy_loads, small_count, exp
         assert sum(loads[pid] for pid in loads.keys() - confined_pids) <= max(0.86 * protected_count, *busy_loads)
 
 
+def test_workers_with_backlogs_do_not_take_the_cores_that_the_others_need():
+    """The small workers needed two cores until three others began to catch up."""
+    loads = dict(enumerate([1.0] * 3 + [0.005] * 200))
+    protected_count, confined_pids = divide_cores(loads, 4, small_demand=2.0)
+    assert protected_count == 3
+    assert len(confined_pids) == pytest.approx(0.95 / 2.0 * 200, abs=1)
+
+
 def test_single_core_is_not_divided():
     assert divide_cores({1: 0.7, 2: 0.01, 3: 0.01}, 1) == (0, set())
 

@@ -24,17 +24,24 @@ _MIN_WORKERS_PER_CORE = 2
 _BUSY_LOAD = 0.25
 # Of the protected cores, unless the node as a whole is busier.
 _PROTECTED_UTILIZATION = 0.85
+_MAX_CONFINED_UTILIZATION = 0.95
+# Per interval. Workers that lack cores use less than they need, so their earlier load is remembered.
+_SMALL_DEMAND_DECAY = 0.95
 
 
-def divide_cores(loads: Mapping[int, float], core_count: int) -> tuple[int, set[int]]:
+def divide_cores(loads: Mapping[int, float], core_count: int, small_demand: float = 0.0) -> tuple[int, set[int]]:
     """Return the number of protected cores, and the workers that must not use them. loads is in cores, by process ID.
 
     The workers with the highest loads may use all cores, as long as the protected cores alone could carry them.
+    More may if the other cores could not carry the rest. small_demand is what the workers that are not busy need.
     """
     utilization = min(1.0, max(_PROTECTED_UTILIZATION, sum(loads.values()) / core_count))
     busy_loads = [min(load, utilization) for load in loads.values() if load >= _BUSY_LOAD]
     protected_count = min(math.ceil(sum(busy_loads) / utilization), core_count - 1)
-    free_load, confined_pids = protected_count * utilization, set[int]()
+    small_load, confined_pids = _sum_small_loads(loads), set[int]()
+    # A worker with a backlog takes all that it can get, which must not leave the others too little.
+    confined_fraction = (core_count - protected_count) * _MAX_CONFINED_UTILIZATION / max(small_demand, small_load, 1e-9)
+    free_load = max(protected_count * utilization, sum(loads.values()) - small_load * confined_fraction)
     for pid in sorted(loads, key=loads.__getitem__, reverse=True) if protected_count else ():
         if loads[pid] >= _BUSY_LOAD or 0 < loads[pid] <= free_load:
             free_load -= loads[pid]
@@ -43,10 +50,14 @@ def divide_cores(loads: Mapping[int, float], core_count: int) -> tuple[int, set[
     return protected_count, confined_pids
 
 
+def _sum_small_loads(loads: Mapping[int, float]) -> float:
+    return sum(load for load in loads.values() if load < _BUSY_LOAD)
+
+
 async def protect_busy_workers(list_workers: Callable[[], list[Worker]], interval_s: float = _INTERVAL_S) -> None:
     cpu_times_s: dict[int, float] = {}
     affinities: dict[int, list[int]] = {}  # by process ID, unless the worker may use all cores
-    measured_at_s = time.monotonic()
+    measured_at_s, small_demand = time.monotonic(), 0.0
     while True:
         await asyncio.sleep(interval_s)
         cores = sorted(os.sched_getaffinity(0))
@@ -59,7 +70,8 @@ async def protect_busy_workers(list_workers: Callable[[], list[Worker]], interva
             for pid, cpu_s in cpu_times_s.items()
             if pid in previous_times_s
         }
-        protected_count, confined_pids = divide_cores(loads, len(cores))
+        small_demand = max(_sum_small_loads(loads), _SMALL_DEMAND_DECAY * small_demand)
+        protected_count, confined_pids = divide_cores(loads, len(cores), small_demand)
         previous_affinities, affinities = affinities, dict.fromkeys(confined_pids, cores[protected_count:])
         async for pid in iterate_in_time_slices(pids):
             if affinities.get(pid) != previous_affinities.get(pid):
