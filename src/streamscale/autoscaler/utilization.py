@@ -20,6 +20,7 @@ NODE_LOSS_BUDGET_SHARE = 0.25
 RETAINED_HEADROOM_SHARE = 0.65  # of the headroom for a lost node, which a rise may not use before its scale-up
 FORECAST_HEADROOM = 0.05  # below Environment.max_busy_fraction; it absorbs noise and the error of the forecast
 LOAD_NOISE = 0.6  # of a group's measured load, in multiples of the speed variation; it must not cause a scale-up
+LOSS_MARGIN_SHARE = 0.7
 MAX_GROWTH_PER_DAY = 3.0  # the relative slope of a daily curve's rise
 
 
@@ -55,6 +56,8 @@ def choose_group_headroom(headroom: Headroom, speed_variation: float, parallelis
     saturation = headroom.saturation
     max_target = fraction * max(target, saturation - FORECAST_HEADROOM)
     max_target *= 1 - LOAD_NOISE * min(speed_variation, 1 - fraction)
+    # The margin for a lost node lowers the threshold of a scale-up, so the target follows, or noise would reach that.
+    max_target -= LOSS_MARGIN_SHARE * min(headroom.loss_margin, speed_variation)
     if max_target < target:
         reason = f"The speed of its nodes varies by {speed_variation:.0%}."
         headroom = replace(headroom, target_utilization=round(max_target, 2), reason=reason)
