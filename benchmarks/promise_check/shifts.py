@@ -79,7 +79,7 @@ def describe_shift(planner, shift, is_random):
     return entry
 
 
-def install_random_shifts():
+def install_random_shifts(min_interim_bytes=4 << 20):
     """A preload function."""
     wrap_on_import(
         {
@@ -92,8 +92,13 @@ def install_random_shifts():
             "streamscale.cluster.coordinator.shifting.deferral": {"_LEAD_EPOCH_COUNT": lambda _: 1},
         },
         # The jobs' state is too small for an interim assignment to pay.
-        {"streamscale.cluster.coordinator.rescaling.interim": {"MIN_SUBTASK_BYTES": lambda _: 4 << 20}},
+        {"streamscale.cluster.coordinator.rescaling.interim": {"MIN_SUBTASK_BYTES": lambda _: min_interim_bytes}},
     )
+
+
+def install_shifts_with_interim_assignments():
+    """A preload function. Every scale-up that can have an interim assignment gets one."""
+    install_random_shifts(min_interim_bytes=0)
 
 
 class ShiftLog:
