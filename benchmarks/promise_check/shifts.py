@@ -13,6 +13,7 @@ import numpy as np
 
 from benchmarks.promise_check.recording import ShiftEntry
 from streamscale.graph.shifts import index_workers
+from streamscale.protocol.work_samples import MAX_UNSENT_EPOCH_COUNT
 from streamscale.scenario.bench.wrapping import wrap_on_import
 
 LOG_PATH_VARIABLE = "PROMISE_CHECK_SHIFT_LOG"
@@ -64,6 +65,21 @@ def allow_missing_estimates(balance_groups):
     return lambda planner, groups: balance_groups(planner, groups) if planner._has_estimates else {}
 
 
+def mark_disturbed_deferral(adopt_assignment):
+    def adopt_and_mark(planner, *arguments):
+        adopt_assignment(planner, *arguments)
+        planner._deferral.is_disturbed = planner._context.name not in UNDISTURBED_JOBS
+
+    return adopt_and_mark
+
+
+def shorten_lead(is_due):
+    """A lead of one epoch gives shallow jobs deferred shifts too. The undisturbed jobs keep the product's lead."""
+    return lambda deferral, group, epoch, processed_epoch: is_due(
+        deferral, group, epoch + (MAX_UNSENT_EPOCH_COUNT - 1) * deferral.is_disturbed, processed_epoch
+    )
+
+
 def describe_shift(planner, shift, is_random):
     coordinator = Path(os.environ["STREAMSCALE_PID_FILE"]).stem
     entry = ShiftEntry(time.time(), planner._context.name, coordinator, is_random)
@@ -87,9 +103,9 @@ def install_random_shifts(min_interim_bytes=4 << 20):
                 "ShiftPlanner._shift_groups": add_random_shifts,
                 "ShiftPlanner._update_estimates": consider_every_job,
                 "ShiftPlanner._balance_groups": allow_missing_estimates,
+                "ShiftPlanner._adopt_assignment": mark_disturbed_deferral,
             },
-            # Shallow jobs then have deferred shifts too.
-            "streamscale.cluster.coordinator.shifting.deferral": {"_LEAD_EPOCH_COUNT": lambda _: 1},
+            "streamscale.cluster.coordinator.shifting.deferral": {"ShiftDeferral._is_due": shorten_lead},
         },
         # The jobs' state is too small for an interim assignment to pay.
         {"streamscale.cluster.coordinator.rescaling.interim": {"MIN_SUBTASK_BYTES": lambda _: min_interim_bytes}},
