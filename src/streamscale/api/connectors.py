@@ -96,6 +96,10 @@ class Source(ABC):
         """Return whether discover_partitions could find more than it last did, or None if that is costly to tell."""
         return None
 
+    def has_pending_partitions(self) -> bool:
+        """Return whether the latest discover_partitions omitted input that a later one will return. A merge waits."""
+        return False
+
     def request_listing(self) -> bool:
         """Start to list the partitions, concurrently with the next get_end_offsets call. Return whether one started.
 
@@ -147,7 +151,10 @@ class Source(ABC):
         return {}
 
     def get_unavailable_partitions(self) -> Collection[str]:
-        """Return the blocked partitions whose end offsets could not be queried. A merge waits briefly for them."""
+        """Return the blocked partitions whose end offsets could not be queried.
+
+        A merge waits briefly for them, and the later partitions of their series for as long as it takes.
+        """
         return ()
 
     def get_stable_time_s(self, partition: str) -> float | None:

@@ -21,7 +21,7 @@ from streamscale.connectors.files.file_names import (
 from streamscale.connectors.files.followed_file import FollowedFile, Relation
 from streamscale.connectors.files.input_warnings import InputWarnings
 from streamscale.connectors.files.line_files import CHECKSUM_BYTES, Prefix, compute_prefix
-from streamscale.connectors.files.listed_file import DecompressionPendingError, ListedFile
+from streamscale.connectors.files.listed_file import DecompressionPendingError, ListedFile, RecentArchiveError
 from streamscale.connectors.files.partition_index import PartitionIndex
 
 # A file of up to this size may be a header, with which other files of its log start too.
@@ -60,6 +60,7 @@ class InputDirectory:
         self.listed_version: tuple[int, int, int] | None = None  # of the directory, before that listing
         # Those whose files were changing during the latest search, so that none of them counts as missing or as new.
         self.unstable_series: set[str] = set()
+        self.is_decompressing = False  # one of them waits for the content of an archive
         self.has_recent_copy = False  # copytruncate may be about to truncate its original
         self.unreadable_archives: dict[ListedFile, str] = {}  # each with the reason
         self._admitted: dict[str, FollowedFile] = {}  # they stay open if this worker also acquires them
@@ -117,8 +118,11 @@ class InputDirectory:
         """Postpone the series of listed if its content is not available."""
         try:
             yield
-        except (FileNotFoundError, DecompressionPendingError):
+        except (FileNotFoundError, RecentArchiveError):
             self.unstable_series.add(self.get_series(listed.name))
+        except DecompressionPendingError:
+            self.unstable_series.add(self.get_series(listed.name))
+            self.is_decompressing = True
         except (InvalidArchiveError, PermissionError) as error:
             if listed.is_selected:
                 raise
@@ -158,7 +162,7 @@ class InputDirectory:
         self.listed_version = read_version(self.path)
         entries, changing_names = list_directory(self.path)
         self.unstable_series, self.unreadable_archives, now_ns = set(), {}, time.time_ns()
-        self.has_recent_copy = False
+        self.has_recent_copy = self.is_decompressing = False
         self._postpone_names(changing_names)
         previous, self._versions, self.listing = self._versions, {}, []
         for entry in entries:

@@ -82,6 +82,7 @@ class JsonLinesSource(JsonSource):
         self._needs_listing = False
         self._unpolled_markers: set[str] = set()
         self._withheld_lines: set[str] = set()  # the partitions whose end offsets omit a half-written last line
+        self._unlocated: set[str] = set()  # the partitions whose files are being rotated or decompressed
 
     def _create_directory(self) -> InputDirectory:
         options = InputOptions(self._path, self._pattern, self._header_line_count, self.skips_deleted_input)
@@ -108,6 +109,9 @@ class JsonLinesSource(JsonSource):
     def may_have_new_partitions(self) -> bool:
         return self._discovery.has_changed()
 
+    def has_pending_partitions(self) -> bool:
+        return self._directory.is_decompressing
+
     def register_partitions(self, partitions: Sequence[str]) -> list[str]:
         series = list(map(self._directory.register_partition, partitions))
         if self._watcher:
@@ -125,6 +129,7 @@ class JsonLinesSource(JsonSource):
     def release_partitions(self, partitions: Sequence[str]) -> None:
         self._directory.release_partitions(partitions)
         self._withheld_lines.difference_update(partitions)
+        self._unlocated.difference_update(partitions)
 
     def get_start_offset(self, partition: str) -> int:
         return file.proof.offset if (file := self._directory.files.get(partition)) else 0
@@ -152,6 +157,12 @@ class JsonLinesSource(JsonSource):
 
     def has_final_end_offsets(self) -> bool:
         return self.is_bounded and not (self._withheld_lines or self._directory.unstable_series)
+
+    def get_blocked_partitions(self) -> dict[str, str]:
+        return dict.fromkeys(self._unlocated, "its file is being rotated or decompressed")
+
+    def get_unavailable_partitions(self) -> set[str]:
+        return set(self._unlocated)
 
     def select_aliases(self, candidates: Sequence[str], partitions: Sequence[str]) -> set[str]:
         """A name includes the inode and the size at the discovery, which differ in a replay."""
@@ -197,6 +208,7 @@ class JsonLinesSource(JsonSource):
     def _report_end_offset(self, partition: str) -> int:
         directory = self._directory
         self._withheld_lines.discard(partition)
+        self._unlocated.discard(partition)
         if (file := directory.files.get(partition)) is None:
             # A marker is reported as empty first, so that the reader accepts its deletion.
             is_polled = partition not in self._unpolled_markers
@@ -206,6 +218,7 @@ class JsonLinesSource(JsonSource):
             return DELETED_OFFSET
         if file.is_missing and file.proof.final_size_bytes != file.read_offset:
             if directory.is_unstable(file):
+                self._unlocated.add(partition)
                 return file.read_offset
             if file.has_left_unobserved:
                 problem = "was removed while the limit of open files kept it closed; a last append may be unread"

@@ -34,6 +34,10 @@ class DecompressionPendingError(Exception):
     """The content is not available yet."""
 
 
+class RecentArchiveError(DecompressionPendingError):
+    """The archive may still grow, so its decompression has not started."""
+
+
 class ListedFile:
     """One version of a file. Its methods raise FileNotFoundError once its path names another file."""
 
@@ -77,7 +81,7 @@ class ListedFile:
         if self._decompressed is None:
             is_large = self.entry.attributes.st_size > _MAX_SYNCHRONOUS_BYTES
             if is_large and abs(time.time() - self.modified_ns / 10**9) < ROTATION_TIMEOUT_S / 5:
-                raise DecompressionPendingError(self.entry.path)  # It may still grow.
+                raise RecentArchiveError(self.entry.path)
             self._decompressed = Future()
             if is_large:
                 # The thread of an executor would delay the exit of the process.

@@ -119,6 +119,7 @@ class SourceReader:
         self._read_aheads: list[ReadAhead] = []  # of the last proposals
         self._discovery_due_s = self._discovery_allowed_s = self._may_lag_until_s = 0.0
         self._is_discovery_delayed = self._detects_changes = self._is_listing_late = False
+        self._has_pending_partitions = False  # _discovery is then the last one without them
         self._listing: tuple[int, _Discovery] | None = None  # the epoch of the latest Source.request_listing
         self._reported_ms: int | None = None
         # The partitions of an attempt's first discovery can be of any age, so their records do not count as arrivals.
@@ -168,8 +169,10 @@ class SourceReader:
             is_due = has_changed is not None and (has_changed or is_due)
             self._is_listing_late = has_changed is None or epoch < self._epoch
         if is_due:
-            previous, self._discovery, start_cpu_s = self._discovery, current, time.thread_time()
+            previous, start_cpu_s = self._discovery, time.thread_time()
             names = self._source.discover_partitions(self._names, is_primary)
+            self._has_pending_partitions = self._source.has_pending_partitions()
+            self._discovery = previous if self._has_pending_partitions else current
             self._discovered = {name: self._discovered.get(name, previous) for name in names}
             self._poll_partitions(self._tombstones)
             if not all(partition.is_deleted for partition in self._tombstones):
@@ -409,7 +412,8 @@ class SourceReader:
         return min([each for each in jumps_ms if each and each <= time.time() * 1000], default=None)
 
     def _list_discoveries(self) -> list[_Discovery]:
-        return [*self._discovered.values(), *(discovery for _, discovery in self._admitted.values())]
+        pending = [self._discovery] * self._has_pending_partitions
+        return [*self._discovered.values(), *(discovery for _, discovery in self._admitted.values()), *pending]
 
     def _estimate_reported_records(self, offset_count: float, partition: Partition) -> float:
         """An attempt that starts during a sink's outage reports metrics for long before it reads a record."""
@@ -481,15 +485,19 @@ class SourceReader:
         for partition in started:
             if partition.first_epoch > self._first_addition_epoch:  # A new file can be complete at its first poll.
                 partition.arrived_offsets = max(0, partition.get_unread_offsets())
-        now_s, self._unread, has_tombstones = time.monotonic(), [], False
+        now_s, self._unread, has_tombstones, waiting_series = time.monotonic(), [], False, set()
         for partition in self.partitions:
             self._times.record_poll(partition, partition.name in self._blocked)
             if partition.offset is not None and partition.is_deleted != (partition.offset == DELETED_OFFSET):
                 self._offsets[partition.index] = self._reset_offset(partition)
             if partition.is_deleted:
                 has_tombstones = True
+            elif partition.series in waiting_series:
+                continue
             elif (count := partition.get_unread_offsets()) > 0 or (count and now_s >= self._may_lag_until_s):
                 self._unread.append(partition)
+            if partition.name in self._unavailable:
+                waiting_series.add(partition.series)
         if has_tombstones:
             self._set_partitions(self.partitions + self._tombstones)
 
