@@ -11,6 +11,8 @@ from streamscale.api.connectors import DELETED_OFFSET, InputDeletedError, Positi
 from streamscale.connectors.files.compressed_files import InvalidArchiveError, get_decompressed_name
 from streamscale.connectors.files.directory_listing import ListedEntry, list_directory
 from streamscale.connectors.files.file_names import (
+    DECOMPRESSED_INODE,
+    PartitionName,
     ReadOrder,
     get_read_order,
     get_series,
@@ -69,9 +71,23 @@ class InputDirectory:
 
     def register_partition(self, partition: str) -> str:
         """Return its series."""
+        name = self.index.register_partition(partition)
         if file := self.proposed.pop(partition, None):
             self._admitted[partition] = file
-        return get_series(self.index.register_partition(partition).file_name)
+        else:
+            self._withdraw_proposals(name)
+        return get_series(name.file_name)
+
+    def _withdraw_proposals(self, registered: PartitionName) -> None:
+        """Another worker discovered registered, so an own proposal may be the same file at another size.
+
+        If that proposal is admitted too, it must not be open already: it then has no file, and _recover_file ends it.
+        """
+        for partition, file in list(self.proposed.items()):
+            name = file.partition
+            is_related = name.file_name == registered.file_name or name.inode == registered.inode != DECOMPRESSED_INODE
+            if is_related and name.fingerprint == registered.fingerprint:
+                self.proposed.pop(partition).close()
 
     def acquire_partition(self, partition: str, position: Position) -> None:
         self.owned.add(partition)
