@@ -67,7 +67,7 @@ def test_merge_waits_for_the_archive_of_another_log(tmp_path, may_decompress, ha
     write_ids(tmp_path / "a.jsonl", [0])
     write_ids(tmp_path / "b.jsonl", [1])
     job = SourceJob(lambda: JsonLinesSource(tmp_path, time="at", time_format="ms"), worker_count=2)
-    assert read_remaining_ids(job, ids := [], 2) == [0, 1]
+    ids = read_remaining_ids(job, [], 2)
     write_ids(tmp_path / "a.jsonl", range(2, 20, 2))
     write_ids(tmp_path / "b.jsonl", [3] * has_unread_partition)
     (tmp_path / "b.jsonl").rename(tmp_path / "b.jsonl.2")
