@@ -31,7 +31,7 @@ Simulated, with the real policy; seconds over the freshness target of the prefer
 | Case | Equal priorities | With priorities |
 | --- | --- | --- |
 | Its traffic rises eightfold in a full cluster | 444 | 0 |
-| The same beside a backfill, with nodes that start in 120 s | 218 | 10 |
+| The same beside a backfill, with nodes that start in 120 s | 244 | 11 |
 | Half of the nodes are lost, and start in 180 s | 220 | 0 |
 
 What failed on the way:
