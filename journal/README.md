@@ -93,6 +93,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Store requests of a restore](restore-requests.md)
 - [From 64 constants to 45](scheduler-constants.md)
 - [Secrets in errors](secrets.md)
+- [Teams: fleet files, quotas, tokens and dependencies](teams.md)
 - [The segment chain of a large store](segment-chain.md)
 - [Packed segments, background compaction and the store's CPU](segment-format.md)
 - [Shifts: load follows machine speed](shifts.md)

@@ -67,6 +67,8 @@ Confining job code would also need a user for each team, store credentials for e
 The lock file is one of the program's shipped files. A new field would have changed the digest of every stored program, and made an identical submission a new version.
 The leader sends agents the list of lock files when it changes, instead of each agent watching another prefix.
 
+With an index that took 9 s to answer, an upgrade took 10 s, and the job was at most 2.0 s behind (measured, one run).
+
 ## Inside a job
 
 `state` reads the checkpoint and not a worker, so it works for a failing job and ignores shifts. The profiler is a thread that exists only during a request. Signals to

@@ -46,7 +46,7 @@ def test_backfill_gives_its_slots_to_another_job_and_takes_them_again(tmp_path):
         backfill = fleet.add_job("backfill", {"cost_us": 1000}, priority="low", bounds={"count": "1:4"})
         live = fleet.add_job("live", {"cost_us": 1000}, bounds={"count": "1:4"})
         fleet.apply_fleet()
-        backfill.log.set_rate(4000)
+        backfill.log.set_rate(3000)
         wait_until(lambda: get_parallelism(backfill) == 4)
         live.log.set_rate(3000)
         wait_until(lambda: get_parallelism(live) == 4 and get_parallelism(backfill) <= 2)
