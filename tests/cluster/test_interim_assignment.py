@@ -18,11 +18,13 @@ def is_interim_assignment(assignment):
 
 
 def interrupt_scale_ups():
-    """Runs in each process. The coordinator dies at the first prefetch that follows an interim assignment."""
+    """Runs in each process. The coordinator dies at the first two prefetches that follow an interim assignment."""
 
     def wrap_rounds(initialize):
         def start_rounds(rounds, context, current, *arguments):
-            if is_interim_assignment(current) and context.rescale.generation == current.generation:
+            directory = Path(os.environ["MARKER_DIRECTORY"])
+            if is_interim_assignment(current) and (count := len(list(directory.glob("killed-*")))) < 2:
+                (directory / f"killed-{count}").touch()
                 os.kill(os.getpid(), signal.SIGKILL)
             initialize(rounds, context, current, *arguments)
 
@@ -37,7 +39,7 @@ def interrupt_scale_ups():
 
 
 def test_controller_moves_the_state_of_an_interrupted_scale_up(tmp_path):
-    environment = build_preload_environment(interrupt_scale_ups, os.getcwd())
+    environment = build_preload_environment(interrupt_scale_ups, os.getcwd()) | {"MARKER_DIRECTORY": str(tmp_path)}
     with start_cluster(tmp_path, environment=environment) as cluster:
         job = CountingJob(cluster)
         job.submit()
@@ -55,7 +57,7 @@ def test_controller_moves_the_state_of_an_interrupted_scale_up(tmp_path):
         job.client.rescale_job(job.name, {"count": 3})
         wait_until(has_moved_state, timeout_s=120)
         assert set(assignments[-1].get_owners("count").tolist()) == {0, 1, 2}
-        assert [each.action for each in job.client.get_history(job.name)].count("migrate") == 1
+        assert [each.action for each in job.client.get_history(job.name)].count("migrate") == 2
         job.verify_output()
 
 

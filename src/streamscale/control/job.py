@@ -39,6 +39,7 @@ SMALL_JOB_SLOTS = 0.2
 FLEET_SLOTS = 4.0
 MIN_SMALL_JOB_SLOTS = 0.01
 MIN_SHIFTED_PARTITION_COUNT = 3  # of each subtask
+_MAX_RESUME_FAILURE_COUNT = 5
 
 
 class ManagedJob:
@@ -187,6 +188,9 @@ class ManagedJob:
             is_applied = view.generation != previous.generation and view.placement == previous.pending_placement
             self._failure_count = 0 if is_applied or self._is_move_withdrawn else self._failure_count + 1
             self._retry_at_s = now_s + compute_backoff_s(self._failure_count, 1.0, MAX_RETRY_INTERVAL_S)
+            # A subtask can also be empty because no assignment is better. The coordinator refuses every such move.
+            if self._failure_count < _MAX_RESUME_FAILURE_COUNT:
+                self._resumed_generation = 0
         if not view.placement:
             self.demand = self._estimate_demand()
         has_new_memory = view.worker_memory_bytes not in (0, get_worker_memory_bytes(self.demand))
