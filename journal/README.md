@@ -31,6 +31,9 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [What a deployment does to stored data](deployments.md)
 - [Independent design review](design-review.md)
 - [An ablation for each detector](detector-ablations.md)
+- [The lag of a cold start](cold-start.md)
+- [Downloads yield to commits](download-feedback.md)
+- [Added subtasks borrow the key groups that they will own](scale-up-loans.md)
 - [Dead state on a nearly full disk](disk-quota.md)
 - [An index of due windows and timers](due-index.md)
 - [Epoch admission as the only backpressure](epoch-admission.md)
