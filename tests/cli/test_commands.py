@@ -74,6 +74,7 @@ def test_every_control_can_be_set_and_reset(run_main):
     run_main(
         "configure job --target-utilization 0.6 --freshness-target-s 9 --slot-quota 4 --bounds count=2: --advisory"
     )
+    run_main("configure job --priority low")
     run_main("configure job --schedule events 5e4 23:00+02:00 1:00 --no-scale-down 2030-05-01T18:00 2030-05-02")
     assert [" ".join(line.split()) for line in run_main("pause job").splitlines()[1:]] == [
         "autoscaling paused",
@@ -81,13 +82,17 @@ def test_every_control_can_be_set_and_reset(run_main):
         "target-utilization 0.6",
         "freshness-target-s 9",
         "slot-quota 4",
+        "priority low",
         "bounds count=2:",
         "schedule events 50,000/s, 21:00 to 01:00 UTC daily",
         "no-scale-down 2030-05-01 18:00:00 to 2030-05-02 00:00:00 UTC",
     ]
     assert "advisory" in run_main("resume job")
     names = ("target-utilization", "freshness-target-s", "slot-quota", "bounds", "schedule", "no-scale-down")
-    assert json.loads(run_main(f"configure job --json --no-advisory --reset {' --reset '.join(names)}")) == {}
+    assert (
+        json.loads(run_main(f"configure job --json --no-advisory --reset priority --reset {' --reset '.join(names)}"))
+        == {}
+    )
 
 
 @pytest.mark.parametrize(
