@@ -84,6 +84,7 @@ class RescaleRequest(msgspec.Struct, frozen=True):
     request_number: int = 0
     is_required: bool = msgspec.field(default=False, name="allow_cpu_overcommit")  # see SetWorkers
     may_restart: bool = False  # the job was stalled or failing; unless it has recovered, it restarts on placement
+    is_relief: bool = False  # it leaves an overloaded or slow node, so a small job need not wait for its old worker
     is_drain: bool = False  # a stall aborts its reserve phase, so that the next request has may_restart
 
 

@@ -274,6 +274,7 @@ class AutoscalingDriver:
             new_bounds=job.changed_bounds if satisfies_bounds(job.graph, parallelism) else {},
             is_required=action.is_required,
             may_restart=self.loop.jobs[job.name].view.is_failing,
+            is_relief=action.cause in ("overload", "drain") and not action.is_drain,
             is_drain=action.is_drain,
         )
         manual_parallelism = None if action.cause == "manual" else record.manual_parallelism

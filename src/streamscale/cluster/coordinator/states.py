@@ -97,6 +97,10 @@ class PhaseDone:
     """What the state waited for has happened."""
 
 
+class WorkerStarved:
+    """The rescale waits for the job's old worker for longer than a restore on the new one would take."""
+
+
 @dataclass(frozen=True)
 class RescaleFailed:
     """The rescale cannot continue, but the attempt can."""
@@ -114,4 +118,4 @@ class AttemptEnded:
     refusing_nodes: frozenset[str] = frozenset()  # those that did not start their workers
 
 
-Event = RecoveryPlanned | RescalePlanned | PhaseDone | RescaleFailed | AttemptEnded
+Event = RecoveryPlanned | RescalePlanned | PhaseDone | WorkerStarved | RescaleFailed | AttemptEnded

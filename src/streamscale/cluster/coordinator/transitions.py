@@ -4,11 +4,14 @@ recovery:         Waiting -> Launching -> Running
 live rescale:     Running -> Reserving -> Prefetching -> Switching -> Running
 large scale-up:   the same, after Reserving -> Prefetching -> Switching -> Reserving for its interim assignment
 restart rescale:  Running -> Reserving -> Stopping -> Relaunching -> Restoring -> Running
+starved worker:   Running -> Reserving -> Launching -> Running
 first placement:  Waiting -> Placing -> Launching -> Running
 """
 
 from collections.abc import Callable
 from typing import Any
+
+from msgspec.structs import replace
 
 from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.context import JobContext
@@ -36,6 +39,7 @@ from streamscale.cluster.coordinator.states import (
     Waiting,
     WithLaunch,
     WithRescale,
+    WorkerStarved,
 )
 
 
@@ -53,6 +57,12 @@ def _start_placing(context: JobContext, _state: Waiting, event: RescalePlanned, 
 
 def _launch_placement(context: JobContext, state: Placing, _event: PhaseDone, now_s: float) -> Launching:
     return Launching(Launch(context, state.rescale.deployment, now_s, state.rescale.build_outcome("completed", now_s)))
+
+
+def _abandon_worker(context: JobContext, state: Reserving, _event: WorkerStarved, now_s: float) -> Launching:
+    state.attempt.shifts.end_rescale()
+    outcome = replace(state.rescale.build_outcome("completed", now_s), mode="restart")
+    return Launching(Launch(context, state.rescale.deployment, now_s, outcome))
 
 
 def _start_rescale(context: JobContext, state: Running, event: RescalePlanned, now_s: float) -> Reserving:
@@ -162,6 +172,7 @@ TRANSITIONS: dict[tuple[type[State], type[Event]], Callable[[JobContext, Any, An
     (Placing, RescaleFailed): _cancel_placing,
     (Placing, AttemptEnded): _abort_rescale,
     (Reserving, PhaseDone): _prepare_move,
+    (Reserving, WorkerStarved): _abandon_worker,
     (Reserving, RescaleFailed): _cancel_reservation,
     (Reserving, AttemptEnded): _abort_rescale,
     (Prefetching, PhaseDone): _start_switch,
@@ -193,6 +204,8 @@ def poll_state(context: JobContext, state: State, now_s: float) -> Event | None:
             if refusal := rescale.reserve_workers(now_s):
                 return RescaleFailed(refusal, "refused")
             is_done = rescale.is_reserved()
+            if not is_done and rescale.is_worker_starved(now_s):
+                return WorkerStarved()
         case Prefetching(rescale=rescale, prefetch=prefetch):
             is_done = prefetch.advance_rounds(now_s)
             if prefetch.failure:

@@ -25,6 +25,7 @@ from streamscale.cluster.records import RescaleRequest, apply_bounds
 from streamscale.graph.assignment import Assignment, get_node_ids, get_parallelism
 from streamscale.graph.assignment_change import find_involved_slots
 from streamscale.scheduler.admission import Reservation
+from streamscale.scheduler.job_model import SMALL_STATE_BYTES
 
 # A controller can see a new node a moment before its agent has connected to this coordinator.
 NODE_CONNECT_TIMEOUT_S = 5.0
@@ -33,6 +34,8 @@ NODE_CONNECT_TIMEOUT_S = 5.0
 PHASE_TIMEOUTS_S: dict[RescalePhase, float] = {"reserve": 30.0, "switch": 120.0, "stop": 120.0}
 # Of a reserve phase that only waits for an epoch to report the state sizes.
 SIZE_REPORT_TIMEOUT_S = 120.0
+# A job with small state is restored on another node in less time. See journal/crowded-nodes.md.
+STARVED_EPOCH_S = 2.0
 
 
 def create_rescale_record(context: JobContext, request: RescaleRequest, now_s: float) -> RescaleRecord:
@@ -110,6 +113,7 @@ class Rescale:
             attempt.shifts.prepare_rescale(target, now_s)
         self._old_reservations = context.workers.reservations
         self._has_requested_workers = False
+        self._is_relief = request.is_relief
         self._update_record(generation=target.generation, mode=mode)
         self.enter_phase("reserve", now_s)
         self._commit_number = context.submit_commit(now_s, rescale=self.record)
@@ -155,6 +159,22 @@ class Rescale:
             return self._has_workers()
         has_sizes = attempt.load_report_epoch >= self._size_report_epoch
         return self._has_workers() and has_sizes and attempt.allows_prefetch()
+
+    def is_worker_starved(self, now_s: float) -> bool:
+        """Return whether the job should leave its only worker without the further epochs that a live move needs."""
+        attempt = self._attempt
+        if not (self._is_relief and attempt and len(attempt.slots) == 1 and self._has_workers()):
+            return False
+        epoch = attempt.epochs.get_oldest_epoch()
+        return (
+            epoch is not None
+            and now_s - epoch.started_at_s >= STARVED_EPOCH_S
+            and get_node_ids(self.target.placement).isdisjoint(attempt.get_node_ids())
+            and sum(self._context.measurements.state_bytes.values()) <= SMALL_STATE_BYTES
+            and not (self.interim or self._interim_generation or attempt.is_stopping or attempt.is_stalled())
+            # A sink would get that output twice.
+            and not (attempt.has_unpublished_output() or attempt.has_unconfirmed_checkpoint())
+        )
 
     def commit_interim(self, now_s: float) -> None:
         """The job now has the requested parallelism, so any end of the rescale counts as its completion."""
