@@ -58,6 +58,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One transition table for a job](job-states.md)
 - [JSON records are parsed a block at a time](json-parsing.md)
 - [Listing Kafka partitions with each poll](kafka-listing.md)
+- [The Kafka requests of a fleet](kafka-requests.md)
+- [The store requests of a fleet](fleet-store-requests.md)
 - [Changed keys inherited state](key-comparison.md)
 - [Balancing key groups](key-group-balancing.md)
 - [Kubernetes](kubernetes.md)
