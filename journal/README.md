@@ -102,6 +102,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The segment chain of a large store](segment-chain.md)
 - [Packed segments, background compaction and the store's CPU](segment-format.md)
 - [Shifts: load follows machine speed](shifts.md)
+- [The critical path of a wide job on uneven machines](critical-path.md)
 - [The simulator's model](simulator-model.md)
 - [Sinks that are ahead, and rejected records](sink-cursors.md)
 - [A restored database silently lacked or repeated rows](sink-receipts.md)

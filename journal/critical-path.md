@@ -1,5 +1,67 @@
 # The critical path of a wide job on uneven machines
 
+Figures are measured, in one run each, unless they are marked. The VMs' hosts differ from run to run as much as the changes do, so each run gives its steal time.
+
+## The problem
+
+[Shifts](shifts.md) gained far less than their model predicted. The guess was that borrowers wait for values, and that warm copies were needed. **That guess was wrong.**
+Tables of means cannot show what limits a pipeline, so `benchmarks.full_size` now traces every epoch of every worker and follows the chain of waits backwards.
+
+| Share of the critical path, under a backlog | A tenth on 95 VMs | `noisy-peak` on 45 nodes |
+| --- | --- | --- |
+| Tasks, nearly all queued at one overloaded worker | 88% | 95% |
+| Lent values | 4.6% | 1.4% |
+| Transfers | 3.2% | 0.4% |
+| Between tasks, in transit, commands | 4.0% | 3.5% |
+
+One worker stayed the bottleneck for up to 14 s, with tasks 1.3 to 1.7 times the median. The planner saw it, but could lend only 32 MB of cold *state* to a borrower in each shift.
+That limit was meant to bound reads, which follow the *rate*: for workers with 2 GB it was 1.6% of their load. A lender's threads need only about 4 ms per MB.
+
+Also wrong: "66,000 events/s on one machine" was the test machine's limit. The same code held 75,000 within 5 s on 32 idle cores.
+
+## What each change gains
+
+Simulated figures are from a throwaway model with continuous shares, which replays the speeds of single tasks from two runs on VMs, at a utilization of 0.74 or 0.75.
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| No limit on cold state | With the next row, and a deeper window: 145,000 to 151,000 events/s, and 2 s behind instead of 12 s, at the same steal time | Yes |
+| A worker's cost includes half its excess standard deviation | Simulated p99 6.3 to 4.8 s on the VMs' speeds; 3.8 to 3.7 s on `node-speeds.csv` | Yes |
+| A checkpoint every 0.45 s during a series of shifts, instead of one for an overload | Simulated p99 5.8 to 4.8 s against none. An early checkpoint comes too late for a deep stage | Yes |
+| Deferred shifts: each group's is decided three epochs before it arrives | Simulated p99 5.5 to 4.4 s and 4.9 to 4.5 s. **None** in `benchmarks.shift_model`, whose queues are short, and none on one machine | Yes |
+| A borrower processes its own records while values arrive | Waits for values fell from 5 to 8% of the workers' time to under 1%. No gain in throughput on one machine | Yes |
+| Averages over 1.5 and 5 s, instead of 1 and 4 s, with a wider margin | Simulated: a third fewer moves, and 0.2 to 0.5 s more at p99 | Yes |
+| A window of 30 or 50 epochs instead of 20 | Simulated: none once shifts are deferred. On VMs the extra epochs queued at the sources | No |
+| Pooling a node's recent changes; relief by queue length; more partners; smaller epochs | Simulated: 0.3 s or less | No |
+| The lender forwards its queued records, so that a shift needs no lead | Simulated p99 3.9 to 3.3 s | Not built |
+| A borrower that need not wait until the lender reaches the shift's epoch | Simulated: 0.83 of the capacity instead of 0.78, with a window of 50 | Not built |
+| Warm copies | Simulated: 0.80 of the capacity instead of 0.77 | Not built |
+
+A first version of the model counted admitted records, so a deep window seemed to gain 7%. It was the window's own content.
+
+**Under a backlog, no rule got past about 0.8 of the tightest group's capacity on noisy hosts** (0.78 on VMs, 0.81 on one machine), against 0.97 on quiet ones.
+Some node is always newly slow, the path follows it for the 1 to 2 s until a shift, and each transfer takes the borrowers' lead away.
+So groups must be sized by their measured cost: in one run, three groups at 0.81 decided everything while the others were at 0.68.
+
+## The full width
+
+3,313 waiting workers on 166 VMs of 6 cores, with a hundredth of the state, reached about 55% of the input. The control host's trace was lost, so these are the workers' figures.
+The coordinator took 0.70 cores, of which shifts took 0.12.
+
+The median worker was 42% busy. But 8 to 18 VMs lost over 2 of their 6 cores at any time, mostly for 30 s or more. On those, **a task took 80 to 130 ms whatever its share**, with pauses of
+300 to 700 ms. An epoch costs about 20 ms of CPU for each worker, the tunnel included, and every stage has workers on every node. So each stage took 0.4 to 0.8 s,
+and a window of 20 epochs allowed 3.9 a second, each sized for 0.11 s.
+
+| Simulated with those pauses replayed, at 0.68 | Share of the input | Freshness: median; p99 |
+| --- | --- | --- |
+| Epochs of 0.1 s | 0.84 | Growing |
+| **0.2 s** | All | 5.7; 6.9 s |
+| 0.25 s; 0.33 s | All | 5.9; 7.5 s. 6.2; 7.8 s |
+| 0.25 s without shifts | All | 8.2; 9.8 s |
+| 0.1 s, with pauses half as long | All | 3.0; 4.5 s |
+
+Epochs now last 0.06 s for each worker that shares a core. A rule that follows the measured pauses would keep them short on quiet hosts, but the small epochs that reveal a fixed cost are too rare for that.
+
 ## Questions for many machines
 
 1. On one machine, the chain of waits under a backlog is almost only work that queues at single overloaded workers, for 3 to 7 s each. Is that also true with real steal time and

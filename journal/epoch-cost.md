@@ -7,7 +7,7 @@ Written before any was started. On a shared machine, waits for a core hide both 
 1. With two slots confined to two cores, what keeps a backlogged worker from its core?
 2. What does an epoch cost each worker, its agent and the coordinator, and which parts of freshness follow from its length?
 
-Figures are measured with `benchmarks.epoch_trace` on two 8-core virtual machines, in single runs unless several are given. The
+Figures are measured with `benchmarks.epoch_trace` (last in b092c104) on two 8-core virtual machines, in single runs unless several are given. The
 *chain* is one branch of the 40-operator graph: 8 stages with real CPU work, on 3 nodes of 2 pinned cores, with S3's latency.
 
 ## Where a backlogged worker's core goes

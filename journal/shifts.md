@@ -2,6 +2,7 @@
 
 **Result: shifts keep the output right, but gain far less than their model predicts, and no target is met.** A tenth of the largest job nearly holds its input
 on 95 machines, 11 to 35 s behind. Borrowers wait for lent values, which the model omits. Figures are measured, in one run, unless they are marked.
+[The critical path](critical-path.md) later showed another cause, and has the current rules.
 
 ## The problem
 
