@@ -43,6 +43,59 @@ A first version of the model counted admitted records, so a deep window seemed t
 Some node is always newly slow, the path follows it for the 1 to 2 s until a shift, and each transfer takes the borrowers' lead away.
 So groups must be sized by their measured cost: in one run, three groups at 0.81 decided everything while the others were at 0.68.
 
+## A tenth on VMs
+
+The input is 150,000 events/s. "Slow" is the share of samples in which a worker had under 0.7 of its core. Only the third run's output was checked; it was right.
+
+| Run | Hosts: mean speed; slow | Machines | Result |
+| --- | --- | --- | --- |
+| 1. Before these changes, rescales refused | 0.90; 7% | 95 | 145,000 events/s; 12 s behind after 130 s |
+| 2. The first two changes, rescales refused | 0.89; 7% | 95 | 151,000; 2 to 8 s behind, and caught up at 85 s |
+| 3. All changes, default policy | 0.92; 2% | 80 to 83 | **p99 2.9 s until a scale-up at 49 s**, which put it 11 s behind. Fresh again from 105 s, until a VM was destroyed |
+| 4. With the reworked scale-up and policy | 0.85; 14% | 88 to 97 | 147,000 at most; 24 s behind at 110 s, when the input rose by a tenth |
+
+Seconds until 50%, 90% and all of the machines had finished, along the slowest path:
+
+| Phase | Run 3, from 10 to 50 s | Run 4, from 105 to 150 s |
+| --- | --- | --- |
+| Read and parse | 0.11 / 0.12 / 0.14 | 0.13 / 0.16 / 0.21 |
+| `deduplicate` | 0.23 / 0.25 / 0.26 | 0.34 / 0.42 / 0.52 |
+| `sessions` | 0.35 / 0.37 / 0.48 | 0.66 / 0.78 / 1.04 |
+| `enrich` | 0.58 / 0.61 / 0.67 | 1.16 / 1.19 / 1.30 |
+| A branch's first keyed stage | 0.77 / 0.84 / 0.90 | 1.46 / 1.60 / 1.70 |
+| Its second | 1.00 / 1.02 / 1.04 | 1.86 / 2.03 / 2.13 |
+| Its third | 1.13 / 1.14 / 1.15 | 2.30 / 2.45 / 2.51 |
+| Its fourth | 1.24 / 1.25 / 1.25 | 2.66 / 2.69 / 2.72 |
+| Uploaded, all branches | 1.12 / 1.30 / 1.34 | 2.30 / 3.07 / 3.33 |
+| **Committed**; the sum of the median tasks | **1.45**; 0.63 | **3.52**; 0.89 |
+| Sum of the long tails | 0.30 | 0.83 |
+| Workers' time in functions; in the engine; waiting | 72%; 6%; 22% | 64%; 7%; 30% |
+| Events/s; the limit of fully busy workers | 148,000; 191,000 | 147,000; 208,000 |
+
+In run 4, the last workers were VMs that had just become slow, VMs at 0.2 to 0.4 that kept only a fifth of their share, and borrowers whose own speed fell back to the mean.
+It lost 11 s in its first 20 s, before any loan existed, and ran at 115,000 to 130,000 during a scale-up that took three moves.
+
+In run 3, the destroyed VM stopped commits for 4.6 s. The job was at most 8.05 s behind, but over its target for 36 s, since it caught up on 82 machines.
+Its scale-up cost so much because the new VMs received 128 MB/s of prefetched state on the links that their lent values needed.
+
+## What would raise the capacity
+
+Simulated on the speeds of run 4, as a share of the mean capacity. The model gives 0.67 for today's rules, and the run 0.70. A search over 17 constants found only 0.69.
+
+| Change | Share |
+| --- | --- |
+| Epochs of 0.2 s under a backlog | 0.68 |
+| Without the 3, 6 or 12 slowest VMs, counting the lost capacity | 0.67, 0.68, 0.65 |
+| A fixed cost of 2 ms per task instead of 6. A profile of the workers had no item over a sixth | 0.70 |
+| Warm copies | 0.71 |
+| The lender forwards its queued records | 0.71 |
+| Borrowers do not wait for the lender, with a window of 40 | 0.71 |
+| **The last two together** | **0.78** |
+| Also with warm copies, and a shift after any epoch | 0.83 |
+
+So the next design is a loan that runs as **a subtask of its own in the borrower's process**, with its own epoch and queue. It starts at the lender's position, from records that the lender forwards.
+The queue then stays at the slow worker, where a small share drains it. Today every transfer passes it on to four borrowers, which have no room to drain it.
+
 ## The full width
 
 3,313 waiting workers on 166 VMs of 6 cores, with a hundredth of the state, reached about 55% of the input. The control host's trace was lost, so these are the workers' figures.
@@ -71,3 +124,4 @@ Epochs now last 0.06 s for each worker that shares a core. A rule that follows t
 3. With deferred shifts, and with the default policy sizing each group by its measured cost: does the tenth stay within 5 s on at most 97 machines, and what do its rescales cost?
 4. Can one coordinator drive the full width, 3,500 workers on 176 machines, with shifts? A hundredth of the state answers that without the 79 store machines.
 5. Does a scale-up whose added subtasks borrow and keep their key groups leave the tenth fresh? And beside it, on machines of their own: do 4,000 jobs stay fresh with reserved cores and measured memory?
+6. With epochs of 0.2 s, does the full size keep up with 2 TB and the default policy, and how long does a destroyed machine stop it?
