@@ -50,6 +50,22 @@ def test_partition_gets_one_index_however_often_it_is_reported():
     assert tracker.partitions == {"events": ["old", "new"]}
 
 
+def test_admission_has_only_the_latest_discoveries_of_workers_that_knew_all_partitions():
+    def complete_discovery(epoch, name):
+        complete_epoch(tracker, epoch, {"discovered_partitions": {"events": [name]}}, {})
+
+    tracker = EpochTracker(GRAPH, CommittedJob(partitions={"events": ["old"]}), 0.0)
+    first, second, third = (open_epoch(tracker) for _ in range(3))
+    complete_discovery(first, "at 10 bytes")
+    complete_discovery(second, "at 20 bytes")
+    admitting = open_epoch(tracker)
+    complete_discovery(third, "at 30 bytes")
+    open_epoch(tracker)
+    complete_discovery(admitting, "next")
+    open_epoch(tracker)
+    assert tracker.partitions == {"events": ["old", "at 20 bytes", "next"]}
+
+
 def build_times(active_ms=None, idle_ms=None, source="events"):
     return {"source_times": {source: SourceTime(30.0, idle_ms or active_ms, active_ms is not None, active_ms)}}
 

@@ -49,6 +49,7 @@ class FileDiscovery:
         self._submitted_files = {file.name: file for file in get_submitted_files(directory.path)}
         self._index.input_names.update(self._submitted_files)
         unknown, found = directory.locate_files(), []
+        self._withdraw_foreign_proposals(is_primary)
         for file in directory.list_followed_files():
             self._record_rotation(file.partition.file_name, file.proof.name)
         for listed in unknown:
@@ -66,6 +67,15 @@ class FileDiscovery:
 
     def _is_owned(self, partition: str | None, is_primary: bool) -> bool:
         return is_primary if partition is None else partition in self._directory.owned
+
+    def _withdraw_foreign_proposals(self, is_primary: bool) -> None:
+        """After a handover or an admission, another worker discovers them, possibly under other names."""
+        directory = self._directory
+        for partition, file in list(directory.proposed.items()):
+            if listed := file.listed:
+                with directory.examine_file(listed):
+                    if not self._is_owned(self._index.find_closest_partition(listed), is_primary):
+                        directory.proposed.pop(partition).close()
 
     def _watch_files(self, unknown: list[ListedFile]) -> None:
         """A file's first line, or its first that no other file of its log has, does not change the directory."""

@@ -123,6 +123,7 @@ class JsonLinesSource(JsonSource):
         for partition in sorted(positions, key=lambda each: self._directory.index.indexes.get(each, 0)):
             self._directory.acquire_partition(partition, positions[partition])
             self._needs_listing = True
+            self._discovery.request_discovery()  # This worker is now responsible for the partition's successors.
             if partition not in self._directory.files and positions[partition].offset != DELETED_OFFSET:
                 self._unpolled_markers.add(partition)
 

@@ -4,6 +4,7 @@ import math
 import time
 from collections.abc import Collection, Mapping, Sequence
 from itertools import chain
+from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
@@ -190,6 +191,7 @@ class SourceReader:
         remaining = self._source.select_new_partitions(list(self._discovered), self._names)
         self._admitted |= {name: (first_epoch, self._discovered[name]) for name in self._discovered.keys() & names}
         self._discovered = {name: self._discovered[name] for name in remaining}
+        self._expire_discoveries()
 
     def export_handover(self, moved: KeyGroupMask) -> list[bytes]:
         moved_partitions = _select_partitions(self.partitions + self._tombstones, moved)
@@ -202,6 +204,7 @@ class SourceReader:
         self._times.release_partitions(moved_partitions)  # Its states depend on what the merger has read ahead.
         self._merger.release_partitions(moved_partitions)
         self._source.release_partitions([partition.name for partition in moved_partitions])
+        self._expire_discoveries()
         return [msgspec.msgpack.encode((moved_partitions, changed_indexes))]
 
     def accept_handover(self, chunks: list[bytes]) -> None:
@@ -410,6 +413,11 @@ class SourceReader:
             return None
         jumps_ms = [each.find_pending_jump_ms() for each in self._times.list_active_series(self.partitions)]
         return min([each for each in jumps_ms if each and each <= time.time() * 1000], default=None)
+
+    def _expire_discoveries(self) -> None:
+        """Another worker may now be responsible for the discovered partitions, so the source must confirm them."""
+        if self._discovered:
+            self._discovery, self._discovery_due_s = min(self._discovered.values(), key=attrgetter("time_s")), 0.0
 
     def _list_discoveries(self) -> list[_Discovery]:
         pending = [self._discovery] * self._has_pending_partitions

@@ -66,7 +66,8 @@ class EpochTracker:
         self._draft = CheckpointDraft()
         self._cut_watermarks = committed.watermarks
         self._started_at_s = now_s
-        self._discovered: dict[str, dict[str, None]] = {}  # ordered sets
+        self._discovered: PartitionNames = {}
+        self._admission_epoch = 0  # the latest that added partitions
 
     def get_oldest_epoch(self) -> OpenEpoch | None:
         return next(iter(self._open.values()), None)
@@ -85,8 +86,9 @@ class EpochTracker:
         """Give the discovered partitions their indexes, and return them for the next StartEpoch."""
         if self.has_first_partitions():
             self.start_offsets_epoch = self.started_epoch + 1
-        added = {source: list(names) for source, names in self._discovered.items()}
-        self._discovered.clear()
+        added, self._discovered = self._discovered, {}
+        if added:
+            self._admission_epoch = self.started_epoch + 1
         for source, names in added.items():
             self.partitions.setdefault(source, []).extend(names)
         return added
@@ -158,8 +160,9 @@ class EpochTracker:
             self._cut_watermarks = watermarks
 
     def _record_discoveries(self, total: EpochDone) -> None:
-        for source, names in total.discovered_partitions.items():
+        """Keep only one epoch's, from workers that knew all partitions. Others can name the same input differently."""
+        self._discovered = {}
+        for source, names in total.discovered_partitions.items() if total.epoch >= self._admission_epoch else ():
             known = set(self.partitions.get(source, ()))
-            for name in names:
-                if name not in known:
-                    self._discovered.setdefault(source, {})[name] = None
+            if added := [name for name in dict.fromkeys(names) if name not in known]:
+                self._discovered[source] = added
