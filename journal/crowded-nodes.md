@@ -57,6 +57,53 @@ reserved, and the fleet grew to its limit. A job that waits for a core for longe
 
 My first guess was the finding for subtasks that saturate early. A test of that passed without the fix, and the logged decisions then showed the load on the source operator.
 
+## The second run
+
+With those four changes the fleet used **14.0 nodes** (from the controller's log), no reservation was refused, and it grew to 21 nodes instead of 36. But jobs were
+still up to 73 s behind, for two reasons. Both changes below came after that run, so **neither is measured at full size.**
+
+### A move off a saturated node took a minute
+
+A host began to steal 1.5 of its node's 4 cores. The controller noticed in 9 s, and moved 100 jobs. Their first phase took up to 52 s, because it waits for an epoch on
+the old worker, and the kernel's equal shares starve exactly the busier jobs that are worth moving. Nothing relieved the node meanwhile.
+
+Such a job now restarts on its new node once an epoch has been open for 2 s, if its state is small and its sinks have nothing to publish. In 300 seeds of random
+faults the coordinator took that transition 1,633 times, and kept every promise. With 103 jobs on two cores and a node slowed to 40% (measured, one run each):
+
+| | Longest first phase | Highest freshness | All jobs' time within 5 s |
+| --- | --- | --- | --- |
+| Before | 66 s | 49 s | 23% |
+| After | 3.9 s | 29 s | 65% |
+
+### Full nodes had no headroom
+
+Crowded nodes with 4.1 slots reserved ran at 3.7 to 4.0 cores through the morning. A job's target of 0.9 suits a worker on its own core. On a shared node the agent and the kernel
+take the rest, small jobs are evaluated only every 16 s, and a saturated node's jobs report stale metrics, which freezes their reservations. The load of
+workers on a node with more than two per slot now counts 12% more. That should leave about 0.45 cores free, and raise the mean to about 15.4 nodes (calculated).
+
+### What remains
+
+- The four large jobs were rescaled up and down every 10 to 20 s at the peak.
+- The controller used 0.6 to 0.95 cores, against a target of 0.5. About 60% of its profile is the evaluation of jobs.
+- Jobs with stale metrics are never moved, although they are the starved ones.
+- A lost node needs free capacity. With 800 jobs on four full nodes and no spare, some job was over the target for 11.5 s (measured on a quiet host, one run; the
+  version before [tick batching](fleet-store-requests.md) gave 0 and 29 s). Three other runs of that series were on a noisy host: two timed out, and one counted two violations, whose kind
+  was not recorded. The runs above with a slowed node counted only `over_capacity`.
+
+## The controller's lease
+
+With 10,000 stub jobs starting on two cores, the controller lost its lease four times in three minutes, although no iteration of its event loop took over 1.7 s. gRPC's
+asynchronous stub needs a dozen iterations for one renewal, and the attempt was cancelled after 0.6 s. A thread now sends it, and a late reply counts.
+
+| Sustained iteration time | 0.15 s | 0.3 s | 0.6 s | 1 s |
+| --- | --- | --- | --- | --- |
+| Before | Kept, unconfirmed | Lost | Lost | Lost |
+| Not cancelled, asynchronous | Kept | Kept | Lost | Lost |
+| From a thread | | Kept | Kept | Lost |
+
+With that, and the fleet's timeline sampled in time slices, the same start lost the lease once. It had still started only 2,500 jobs after three minutes, on those
+saturated cores. 4,000 jobs started there in 118 s without a loss, also before the change.
+
 ## Other findings
 
 - Several hosts stole 15 to 20% of their cores for minutes. Their 1,099 requested migrations were right.

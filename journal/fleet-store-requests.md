@@ -28,6 +28,10 @@ One node of two cores, which also ran the control plane, with 4 medium and 200 s
 | After | 4.7; 4.6 | 3.48, 3.56 s; 3.8, 4.1 s |
 | The floor, with the controller's one write a second | 4.3 | |
 
+800 jobs on about four pinned nodes of a 32-core machine made 35 and 37 PUTs a second before, and 16 after (measured; two further runs timed out on a noisy host, and one
+that was saturated made 66). 4,000 jobs on many machines then made 58 a second at night and 180 at the peak, about 135 on average, which is **91%** of the cost of their 14.0 nodes.
+Their nodes were saturated, and the store's host lost half of its cores to steal time.
+
 ## The target is out of this design's reach
 
 16 nodes and 16 shards need at least 32 + 16 + 5 + 2 = 55 PUTs a second, or 33% (calculated). Two bundles alone are 19%. All of these would be needed:

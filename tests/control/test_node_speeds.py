@@ -292,3 +292,14 @@ def test_other_threads_count_as_load_if_they_compete_for_the_cores(core_wait_rat
     job.other_cpu_fraction, job.core_wait_ratios = 0.14, defaultdict(lambda: core_wait_ratio)
     assert job.run_for(100) == {}
     assert job.normal_busy_s["wide"] == pytest.approx(100 * 6 * expected_load, rel=0.01)
+
+
+@pytest.mark.parametrize(("workers_per_slot", "expected_factor"), [(2, 1.0), (100, 1.12)])
+def test_load_on_a_node_with_many_workers_has_a_margin(workers_per_slot, expected_factor):
+    loads_s = []
+    for count in (1, workers_per_slot):
+        job = ScriptedJob(DEEP)
+        job.workers_per_slot = count
+        assert job.run_for(20) == {}
+        loads_s.append(sum(job.normal_busy_s.values()))
+    assert loads_s[1] / loads_s[0] == pytest.approx(expected_factor, abs=0.02)

@@ -21,6 +21,10 @@ SATURATED_LOAD = 0.9
 # its load, up to this fraction of its CPU time or the time of its other threads. Longer ones come from other programs,
 # which a scale-up may not avoid.
 MAX_OVERHEAD_FRACTION = 0.1
+# With more workers per slot, a node's cores saturate before any worker does, and then delay all of its jobs. So it
+# keeps this fraction of their load free, in addition to their own headroom. See journal/crowded-nodes.md.
+_SHARED_WORKERS_PER_SLOT = 2
+SHARED_NODE_MARGIN = 0.12
 # A subtask that processes less than this part of its assigned share has been relieved by a shift, or soon will be.
 _MIN_UNRELIEVED_SHARE = 0.85
 # Shifts cannot relieve a slower worker enough.
@@ -41,6 +45,7 @@ class _Interval(NamedTuple):
     overhead_s: float  # see MAX_OVERHEAD_FRACTION
     has_hot_key: bool
     host_speed: float
+    margin: float  # see SHARED_NODE_MARGIN
 
     @property
     def load(self) -> float:
@@ -171,7 +176,8 @@ class WorkComparison:
             self._counters[work.slot, work.group] = work
             busy_s, record_count = work.busy_s - previous.busy_s, work.record_count - previous.record_count
             cpu_s, wait_s = work.cpu_s - previous.cpu_s, work.core_wait_s - previous.core_wait_s
-            contention_s = busy_s * max(0.0, get_workers_per_slot(work.slot.node_id) - 1)
+            workers_per_slot = get_workers_per_slot(work.slot.node_id)
+            contention_s = busy_s * max(0.0, workers_per_slot - 1)
             work_s = busy_s + max(0.0, wait_s - contention_s)
             overhead_s = min(work_s - busy_s, MAX_OVERHEAD_FRACTION * cpu_s)
             if work.slot.node_id in transferring_ids:
@@ -183,10 +189,9 @@ class WorkComparison:
                 overhead_s = max(overhead_s, min(work.other_cpu_s - previous.other_cpu_s, saturated_wait_s))
             if record_count > 0 and work_s > 0:
                 times_s = busy_s, cpu_s, work_s, overhead_s
+                node_figures = work.host_speed, SHARED_NODE_MARGIN * (workers_per_slot > _SHARED_WORKERS_PER_SLOT)
                 self._intervals[work.group].append(
-                    _Interval(
-                        work.slot, work.group, elapsed_s, record_count, *times_s, work.has_hot_key, work.host_speed
-                    )
+                    _Interval(work.slot, work.group, elapsed_s, record_count, *times_s, work.has_hot_key, *node_figures)
                 )
 
     def _estimate_normal_load_s(self, group: str, speeds: Mapping[str, float]) -> float:
@@ -198,7 +203,7 @@ class WorkComparison:
                 # A slow node need not delay a subtask that waits, or one that runs between a quota's stops.
                 if normal_s > 2 * each.cpu_s or speed < SLOW_NODE_SPEED:
                     normal_s = min(load_s, max(normal_s, self._usual_costs_s.get(group, 0.0) * each.record_count))
-            total_s += normal_s
+            total_s += normal_s * (1 + each.margin)
         return total_s
 
     def _update_usual_cost(self, group: str, speeds: Mapping[str, float]) -> None:
