@@ -59,8 +59,24 @@ My first guess was the finding for subtasks that saturate early. A test of that 
 
 ## The second run
 
-With those four changes the fleet used **14.0 nodes** (from the controller's log), no reservation was refused, and it grew to 21 nodes instead of 36. But jobs were
-still up to 73 s behind, for two reasons. Both changes below came after that run, so **neither is measured at full size.**
+With those four changes, on the same kind of machines (measured, one run each; all 662 million events were right in both):
+
+| | First run | Second run | Target |
+| --- | --- | --- | --- |
+| Mean nodes; at the end | 17.6; 36 | 14.0; 21 | 16 |
+| The worst job's time within 5 s; highest freshness | 68%; 92 s | 84%; 78 s | 99.9% |
+| Migrations; refusals for memory | 3,388; 1,540 | 2,894; 0 | |
+
+`analyze-fleet` attributes the time over the target in the 5,000 longest episodes:
+
+| Cause | Job seconds |
+| --- | --- |
+| A saturated node | 26,790, of which the large jobs had 217 |
+| Slow log writes, nearly all in 10 s of the evening | 6,160 |
+| A slow host | 5,610 |
+| All others | 40 |
+
+Both changes below came after that run, so **neither is measured at full size.**
 
 ### A move off a saturated node took a minute
 
@@ -83,7 +99,8 @@ workers on a node with more than two per slot now counts 12% more. That should l
 
 ### What remains
 
-- The four large jobs were rescaled up and down every 10 to 20 s at the peak.
+- The large jobs had 22 reversals, after forecasts such as 1.12 at a utilization of 0.67.
+- An agent starts moving workers one at a time, even when it is idle. The replacement of a slow node therefore aborted 176 moves after 30 s.
 - The controller used 0.6 to 0.95 cores, against a target of 0.5. About 60% of its profile is the evaluation of jobs.
 - Jobs with stale metrics are never moved, although they are the starved ones.
 - A lost node needs free capacity. With 800 jobs on four full nodes and no spare, some job was over the target for 11.5 s (measured on a quiet host, one run; the

@@ -41,6 +41,8 @@ three alternating runs, which differed by at most 14%. A cluster of 800 jobs ran
 | 25 | 11.4, 5.2 | **0.45**; 0.33 | 0.66, 0.60 | 0.93, 0.51 | 1.52, 0.95 |
 | 250 | 16.5, 10.6 | **0.64**; 0.5 | 0.66, 0.66 | 0.86, 0.53 | 1.42, 0.97 |
 
+After later changes to the file source the ratios were 0.42 and 0.55 (12 jobs of each version at the same time on two cores, one run). The profile was still flat.
+
 Both misses have a cause. This job closes a window every 10 s, so it has 4.3 epochs where it had 10. And its records cost 23 µs each in
 both versions, which is a third of the old figure at 250 events/s. With the agent, the idle ratio is 0.27. Much of the agent's and the controller's
 cost does not depend on the number of jobs, and is divided by only 40 here.
