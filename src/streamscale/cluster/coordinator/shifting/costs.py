@@ -23,6 +23,9 @@ _PRIOR_WEIGHT = 0.03
 # A slow host is also an erratic one. Its cost counts as this many standard deviations higher, which the many steady
 # workers of its group hardly notice. Only the deviation beyond the group's median counts.
 _DEVIATION_WEIGHT = 0.5
+# The demand counts as at most this multiple of the rate at which a cost was measured. At a far lower rate, that cost is
+# mostly the time of empty epochs.
+_MAX_STALL_FACTOR = 8.0
 
 
 class WorkerCosts:
@@ -134,7 +137,8 @@ class WorkerCosts:
         costs_s = (self._busy_s + prior_counts * mean_costs_s[:, groups]) / (self._record_counts + prior_counts)
         costs_s += _DEVIATION_WEIGHT * self._compute_excess_deviations_s()
         # A stall lowers the recent rate, but not the demand.
-        rates = (self._group_counts / self._observed_s).max(axis=0)[groups]
+        rates = self._group_counts / self._observed_s
+        rates = np.minimum(rates.max(axis=0), _MAX_STALL_FACTOR * rates)[:, groups]
         loads = np.maximum(costs_s * rates, 1e-6)
         return loads[_RECENT], loads.max(axis=0)
 
