@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from streamscale.api.connectors import InputDeletedError
 from streamscale.api.context import get_context
 from streamscale.connectors.files import listed_file
 from tests.connectors.test_file_copies import start_log
@@ -30,17 +31,22 @@ def test_generations_between_two_listings_give_no_warning(log, name_format, copi
 
 
 @pytest.mark.parametrize("suffix", [None, "gz"])
+@pytest.mark.parametrize("copies", [False, True])
 @pytest.mark.parametrize("name_format", ["events.jsonl.{}", "events.{}.jsonl"])
-def test_generation_that_expires_between_two_listings_is_reported(log, capsys, name_format, suffix):
+def test_generation_that_expires_between_two_listings_is_reported(log, capsys, name_format, copies, suffix):
     log.name_format = name_format
-    log.rotate_file(suffix=suffix)
+    log.rotate_file(copies, suffix)
     log.append_ids(1)
     assert read_all_ids(log) == [1]
     for value in (2, 3, 4):
-        log.rotate_file(suffix=suffix)
+        log.rotate_file(copies, suffix)
         log.append_ids(value)
     for counter in (2, 3, 4):
         log.get_path(counter, suffix).unlink()
+    if copies:  # The job had not seen the end of the generation that it was reading.
+        with pytest.raises(InputDeletedError, match="may have had unread records"):
+            read_all_ids(log)
+        return
     assert read_all_ids(log) == [3, 4]
     assert f"'{log.get_path(1, suffix).name}' is the oldest generation left" in capsys.readouterr().err
 

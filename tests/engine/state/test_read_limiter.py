@@ -73,6 +73,12 @@ def test_higher_limit_shortens_a_pause_that_has_begun(clock):
     assert clock.now_s == pytest.approx(9, abs=0.1)
 
 
+def test_first_read_of_a_tiny_share_starts_once_the_limit_allows_it(clock):
+    """It is the smallest part of a prefetch of 3,000 workers, whose limit doubles every 1.5 s."""
+    with ReadLimiter(0.25, lambda: DownloadLimit(4 / 3000 * 2 ** (clock.now_s / 1.5))).acquire_permit(READ_BYTES):
+        assert clock.now_s < 3.5
+
+
 @pytest.mark.parametrize("latency_s", [0.02, 0.5])
 def test_window_shrinks_with_the_queue_delay_and_not_with_the_latency(clock, latency_s):
     limiter = ReadLimiter(1, DownloadLimit)
