@@ -178,12 +178,18 @@ def test_submitted_header_shows_which_omitted_names_are_generations(tmp_path, su
     assert read_all_ids(log) == [-1, 0, -1, 1]
 
 
+@pytest.mark.parametrize("has_later_change_time", [False, True])
 @pytest.mark.parametrize("pattern", [None, "events.jsonl"])
-def test_empty_submitted_file_keeps_the_series_of_another_numbered_log(tmp_path, submit_job, pattern):
+def test_empty_submitted_file_keeps_the_series_of_another_numbered_log(
+    tmp_path, submit_job, pattern, has_later_change_time
+):
     log = RotatedLog(tmp_path, pattern)
     log.append_ids()
     submit_job(log)
     log.append_ids(100, name="events-2.jsonl")
+    if has_later_change_time:
+        time.sleep(0.02)  # The kernel's file times have a resolution of 4 ms.
+        (tmp_path / "events-2.jsonl").chmod(0o600)
     log.append_ids(0)
     assert sorted(read_all_ids(log)) == ([0] if pattern else [0, 100])
     assert len({name.partition("@")[0] for name in log.names}) == (1 if pattern else 2)

@@ -108,8 +108,11 @@ class FileDiscovery:
         if rotated := self._find_submitted_file(name):
             self._record_rotation(name, rotated.name)
             return
-        is_rotated = listed.is_compressed or attributes.st_ctime_ns > attributes.st_mtime_ns
-        is_rotated |= submitted is not None and submitted.inode == listed.inode
+        inode = submitted.inode if submitted else None
+        # A rename sets the change time, but so does chmod.
+        has_kept_name = any(each.inode == inode and each.entry.name == name for each in self._directory.listing)
+        is_renamed = listed.inode == inode or (attributes.st_ctime_ns > attributes.st_mtime_ns and not has_kept_name)
+        is_rotated = listed.is_compressed or is_renamed
         if not (is_rotated and name in self._index.input_names and self._was_written_for_job(listed, name)):
             return
         names = self._submitted_files.keys() & {listed.name, *list_original_names(listed.name)}
