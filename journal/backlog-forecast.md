@@ -28,11 +28,24 @@ With [a capacity target](capacity-target.md), a job that lost a zone was still l
 | The forecast alone | 115; 3,480 | 82; 6,130 | 122; 7,810 |
 | And every drain planned for 12.5 s | 94; 4,040 | 74; 5,590 | 104; 7,170 |
 | And for 7.5 s | 88; 4,020 | 70; 6,300 | 90; 7,660 |
-| **Three rescales, after half a lead time** | 89; 4,050 | 74; 5,960 | 110; 7,870. Three other seeds: 94 to 101, against 128 to 133 |
+| Three rescales, after half a lead time | 89; 4,050 | 74; 5,960 | 110; 7,870. Three other seeds: 94 to 101, against 128 to 133 |
+| **And the claim multiplies the size for the rest of the rise** | 84; 4,000 | The same | The same |
 
 `long-backfill` fell from 14,289 s late to 1,452 s, for 2% more node time. `zone-outage` pools 98.7% instead of 98.2%.
 
 It costs node time where a surge ends before the nodes have started: 1.6% of six hours in `one-spike`, and 7% in `old-peaks`, with equal lateness.
+
+## On real processes
+
+Measured three times on 10 cores each, before the last row above, with etcd, MinIO and all output right. The runs ended 137 s after the first fault.
+
+| Case | Seconds late | Target | Before, on 5 saturated cores | Where the time goes |
+| --- | --- | --- | --- | --- |
+| Zone | 111, 103, 92 | 109 | 132 | 8 s until a new controller requests 14 nodes, 61 s of start-up, two rescales, and 25 s of drain |
+| Step | 106, 111, 91 | 83.5 | 95 | The job had 2 nodes. The target and the earlier run had 4; with 2, the least time is 68 s instead of 49 s. Requests followed the ramp for 30 s |
+| Six losses | Over 133, in all three | 68.5 | 174 | The lag grew by 0.25 s a second where the slots predict 0.08, so the forecast was low. The job was late from the first loss on |
+
+For the losses, the next step is a forecast from the measured shortfall. It changes nothing in the simulator, and could overreact to slow nodes, so it needs real runs.
 
 ## Moves while nodes start
 
@@ -41,8 +54,12 @@ The largest job, on 306 nodes at a stated 0.9, was late for 294 s after losing f
 | Cause | Change |
 | --- | --- |
 | A scale-up that waited for nodes blocked the later steps of the previous one. 200 nodes had a fifth of their shares for a minute | Steps continue, unless a scale-up by 10% or more replaces them |
-| It also blocked the rebalance that it contained | The rebalance is applied meanwhile |
+| It also blocked the rebalance that it contained | The rebalance is applied meanwhile, once. Repeated ones moved nothing, and the skew that they left counted as permanent: 557 nodes instead of 491 |
 | A move onto 6 nodes took 58 s, during which 90 arrived | A small move waits if that gives more slot seconds |
+
+It is now late for 252 to 271 s on 444 to 491 nodes (three seeds), against 294 s on 581, and 164 s on 461 with release 0.5. That job falls behind from its start, and 0.5
+happened to keep the nodes that it requested after 4 s. A loss after 700 s gave 33 s on 388 nodes, against 8 s on 392; a variant that had shrunk to 321 nodes by then was late for 339 s.
+What remains: a new node loads 6 GB for a minute, and the survivors that bear the lost load are relieved only by the last step.
 
 ## Large state on a steep rise
 
@@ -82,4 +99,5 @@ after each incident, so a rise must occur in two of three. `weekly-event` is fre
 - Any move that waits for more nodes can wait for as long as they trickle in. Only small moves do.
 - Extrapolating a wave of losses gained 1 to 10 s on the six losses. Removed. The least time for that case assumes that three times the load is requested at the first loss, when the job is still fresh.
 - The forecast trusted the cost of a throttled sink, which rises with each subtask, and requested 700 nodes for a job on 13. It now waits while a limit is suspected.
+- Giving stateless shares to running workers only in the last step changed one of three seeds, for the worse.
 - Evaluating jobs during a planning cycle was not built. Both need the GIL, and only the next cycle applies a decision, so no action would come sooner.

@@ -200,7 +200,7 @@ class JobAutoscaler:
         load_slots, lag_s = sum([group.load_slots for group in groups]), self._estimate.get_lag_s()
         if self.is_stalled():
             lag_s = max(lag_s, self._freshness_s)
-        if lag_s <= config.slack_s:
+        if lag_s <= config.slack_s or not load_slots:
             return 0.0
         missing_slots = load_slots - slots * self._headroom.saturation
         return max(lag_s * load_slots + missing_slots * self._estimate.get_lead_s(config), 0.0)
@@ -215,10 +215,12 @@ class JobAutoscaler:
             forecast_drain_ratio(config, self._estimate, headroom, lag_s),
             get_max_drain_ratio(config, self._estimate, lag_s, load_slots, self._risk.freshness.mean_load.value),
         )
-        slots = [
-            min(ratio * group.load_slots / headroom.target_utilization, config.bounds[name][1])
+        # The steady reservation of a scale-up includes the rest of a rise.
+        steady_slots = {
+            name: max(group.load_slots / headroom.target_utilization, group.reserved_slots - group.drain_slots)
             for name, group in groups.items()
-        ]
+        }
+        slots = [min(ratio * each, config.bounds[name][1]) for name, each in steady_slots.items()]
         return min(sum(slots), config.settings.slot_quota or math.inf)
 
     def get_rescale_duration_s(self) -> float:

@@ -16,7 +16,7 @@ from streamscale.control.job import ManagedJob
 from streamscale.control.partial_moves import is_worth_moving
 from streamscale.control.reconciler import MIN_LARGE_GROWTH, has_placement, reconcile_moves
 from streamscale.graph.fitting import iterate_bottleneck_first
-from streamscale.scheduler.demand import GroupDemand, get_total_slots
+from streamscale.scheduler.demand import GroupDemand, WeightedPlacement, get_total_slots
 from streamscale.scheduler.objective import RESCALE_OVERHEAD_S
 from streamscale.scheduler.steps import MAX_STEP_S
 
@@ -48,6 +48,7 @@ class Resizer:
     def __init__(self) -> None:
         # The reason, the time of the first of the job's consecutive refusals, and the end of its back-off.
         self._refusals = WeakKeyDictionary[ManagedJob, tuple[RefusalReason, float, float]]()
+        self._rebalanced = WeakKeyDictionary[ManagedJob, WeightedPlacement]()  # while a scale-up waited for nodes
 
     def end_back_off(self, job: ManagedJob) -> None:
         self._refusals.pop(job, None)
@@ -85,12 +86,27 @@ class Resizer:
         move = msgspec.structs.replace(move, max_load=math.inf if _may_overcommit(job, move) else job.overload_limit)
         if reconcile_moves(cycle, [move]):
             self.end_back_off(job)
-            _plan_interim_move(cycle, move)
+            self._plan_interim_move(cycle, move)
             return None
         refusal = _plan_partial_move(cycle, move)
         delay_s = 0.0 if job.view.name in cycle.pending else min((cycle.now_s - since_s) / 2, MAX_RETRY_INTERVAL_S)
         self._refusals[job] = refusal, since_s, cycle.now_s + delay_s
         return refusal
+
+    def _plan_interim_move(self, cycle: Cycle, move: Move) -> None:
+        """While a scale-up waits for nodes, apply its rebalance or, if it is urgent, the part that fits."""
+        job, name = move.job, move.job.view.name
+        if move.cause != "policy" or name not in cycle.pending or not cycle.get_interim_horizon_s(job):
+            return
+        if job.is_urgent:
+            _plan_ready_part(cycle, move)
+        # Skew that a rebalance cannot remove would count as permanent, and inflate the scale-up.
+        may_help = not (job.later_steps or job.is_overcommitted or self._rebalanced.get(job) == job.current)
+        if move.rebalance_groups and may_help and name not in cycle.accepted and cycle.is_ready(job.current):
+            reason = f"One subtask of {move.rebalance_groups[0]} is overloaded while others are not."
+            rebalance = Move(job, "policy", reason, job.demand, rebalance_groups=move.rebalance_groups)
+            cycle.add_move(PlacedMove(rebalance, [job.current]))
+            self._rebalanced[job] = job.current
 
 
 def _plan_start(cycle: Cycle, job: ManagedJob) -> None:
@@ -114,26 +130,15 @@ def _plan_next_step(cycle: Cycle, job: ManagedJob) -> None:
         cycle.add_move(PlacedMove(Move(job, "step", reason, job.get_planned_demand()), job.later_steps))
 
 
-def _plan_interim_move(cycle: Cycle, move: Move) -> None:
-    """While a scale-up waits for nodes, apply the part that fits the ready ones if it is urgent, or its rebalance."""
-    job, current, name = move.job, move.job.parallelism, move.job.view.name
-    if move.cause != "policy" or name not in cycle.pending or not cycle.get_interim_horizon_s(job):
-        return
-    if job.is_urgent:
-        bottleneck = min(current, key=lambda group: current[group] / move.demand[group].parallelism)
-        partial = _find_partial_move(cycle, msgspec.structs.replace(move, max_load=1.0), may_wait=False)
-        if (
-            partial
-            and partial.demand[bottleneck].parallelism > current[bottleneck]
-            and is_worth_moving(job, partial.demand, cycle.now_s, cycle.get_interim_horizon_s(job))
-        ):
-            partial = msgspec.structs.replace(partial, max_duration_s=cycle.get_max_interim_duration_s(job))
-            if reconcile_moves(cycle, [partial], may_wait=False) and _delays_larger_move(cycle, job):
-                cycle.remove_last_move(name)
-    if move.rebalance_groups and name not in cycle.accepted and not job.later_steps and cycle.is_ready(job.current):
-        reason = f"One subtask of {move.rebalance_groups[0]} is overloaded while others are not."
-        rebalance = Move(job, "policy", reason, job.demand, rebalance_groups=move.rebalance_groups)
-        cycle.add_move(PlacedMove(rebalance, [job.current]))
+def _plan_ready_part(cycle: Cycle, move: Move) -> None:
+    """Accept the part of move that fits the ready nodes, if it helps the bottleneck."""
+    job, current = move.job, move.job.parallelism
+    bottleneck = min(current, key=lambda group: current[group] / move.demand[group].parallelism)
+    partial = _find_partial_move(cycle, msgspec.structs.replace(move, max_load=1.0), may_wait=False)
+    if partial and partial.demand[bottleneck].parallelism > current[bottleneck]:
+        partial = msgspec.structs.replace(partial, max_duration_s=cycle.get_max_interim_duration_s(job))
+        if reconcile_moves(cycle, [partial], may_wait=False) and _delays_larger_move(cycle, job):
+            cycle.remove_last_move(job.view.name)
 
 
 def _is_large_growth(move: Move) -> bool:
