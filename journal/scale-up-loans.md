@@ -39,7 +39,11 @@ The link is 100 MB/s. "Noisy" plays the measured speeds of shared hosts. All out
 | Old interim assignment, 1 GB/s | Noisy | | | Over 41 s | 8.4 s | 14 s |
 | **Kept loans**, 1 GB/s | Noisy | 3.0 s | 34 / 81 / 92% | 15 s | 4.0 s, as before it | 0 |
 
-The old rows also lack the download feedback. So a scale-up carries load within 5 s, but only a quarter to a half of it: the rest follows its link.
+The old rows also lack the download feedback, and all rows precede the deferred shifts. So a scale-up carries load within 5 s, but only a quarter to a half of it: the rest follows its link.
+
+One run on many machines had such a scale-up, from 349 to 388 subtasks, 4 s after a cold start. It took 33 s for 5.0 GB, of which 0.2 GB needed a prefetch.
+**The job was late before it, and fell from 4 to 17 s behind**, so the run shows no gain. The critical path went mostly through hosts that lost over half of their CPU time, and
+that also sent 17 to 36 MB/s as lenders. A slow lender thus pays for the copy, which a prefetch from the store would have spared it.
 
 ## What a switch cost
 
@@ -62,4 +66,5 @@ A peer copy comes from the owner, and so lacks a borrower's changes. A borrower 
 ## Open
 
 - A rescale that also shrinks a forward group has no interim assignment, and neither has a subtask that replaces another.
-- Not run on many machines, nor in the promise check, whose random shifts now include these loans.
+- The values of a slow lender should come from the store, or last.
+- Not run in the promise check, whose random shifts now include these loans.
