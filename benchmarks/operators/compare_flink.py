@@ -19,7 +19,8 @@ from streamscale.autoscaler.settings import JobSettings
 from tests.support.cluster import OutputReader, start_cluster, submit_file
 from tests.support.flink.installation import install_flink
 from tests.support.queries import DIRECTORY, GENERATOR, QueryInput
-from tests.support.query_runs import wait_until_finished
+from tests.support.query_runs import list_workers, wait_until_finished
+from tests.support.waiting import wait_until
 
 TOPICS = {"concurrent_viewers": ["heartbeats"], "ad_join": ["impressions", "clicks"], "sessions": ["heartbeats"]}
 
@@ -35,6 +36,7 @@ def measure_streamscale(directory, query_input, query):
         start_s = measure_cluster_cpu_s()
         name = submit_file(client, DIRECTORY / "telemetry.py", parameters, settings=JobSettings(paused=True))
         wait_until_finished(client, name)
+        wait_until(lambda: not list_workers(cluster))  # A worker's time counts once its parent has reaped it.
         cpu_s = measure_cluster_cpu_s() - start_s
         query_input.verify_output(query, OutputReader(client, name, query).read_records())
     return cpu_s
