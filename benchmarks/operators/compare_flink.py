@@ -31,8 +31,9 @@ def measure_cluster_cpu_s():
 
 
 def measure_streamscale(directory, query_input, query):
-    with start_cluster(directory / query, max_nodes=1) as cluster:
+    with start_cluster(directory / query, min_nodes=1, max_nodes=1) as cluster:
         client, parameters = cluster.create_client(), {"input": str(directory / "input"), "queries": query}
+        wait_until(lambda: any(node.state == "ready" for node in client.list_nodes()))
         start_s = measure_cluster_cpu_s()
         name = submit_file(client, DIRECTORY / "telemetry.py", parameters, settings=JobSettings(paused=True))
         wait_until_finished(client, name)
