@@ -31,5 +31,8 @@ A vectorized join over packed arrays was not built: it rewrites a key's whole st
 
 ## Measuring beside Flink
 
-The first comparison ran four JVMs at the same time as streamscale, on 32 cores. The sliding window then varied from 46,000 to 119,000 events per CPU second, so the engines now take turns. The second row above reached
-17,000 to 19,000 there, against 12,000 to 13,000 for Flink on RocksDB and 30,000 on its heap; that miss led to the last row. `docs/results.md` has the current figures.
+A first comparison, on 300,000 events, ran four JVMs at the same time as streamscale on 32 cores. The second row above reached 17,000 to 19,000 events per CPU second there, against 12,000 to 13,000 for
+Flink on RocksDB and 30,000 on its heap. That miss led to the last row.
+
+That script also lost the CPU time of a worker that had exited and was not yet reaped, and once reported 238,000. It now waits for that, keeps the node, and lets the engines take turns. Two runs between those
+corrections, which also counted the node's start, gave ratios of 2.0 and 2.2 for the sliding window, and 2.5 and 3.3 for the join. `docs/results.md` has the current figures. They were not repeated on an idle machine.
