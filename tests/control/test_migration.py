@@ -109,7 +109,7 @@ def test_slight_overload_at_a_high_utilization_moves_nothing():
     assert measure_delay_s(1.01, 1e9, target_utilization=0.9) == math.inf
 
 
-@pytest.mark.parametrize(("state_bytes", "min_step_count", "max_step_count"), [(2e8, 1, 1), (2e11, 3, 6)])
+@pytest.mark.parametrize(("state_bytes", "min_step_count", "max_step_count"), [(2e8, 1, 1), (2e10, 1, 1), (2e11, 3, 6)])
 def test_large_scale_up_adds_capacity_in_steps_and_moves_no_more_state(state_bytes, min_step_count, max_step_count):
     loop, nodes = start_loop({"source0": GroupDemand(16, 16, int(state_bytes))}, {"source0": list_slots(16)}, 6)
     groups = {"source0": GroupDecision(24, 24, 24, 18, 24, 0, int(state_bytes), 1.1)}

@@ -8,8 +8,10 @@ from msgspec.structs import replace
 from streamscale.control.cycle import Cycle, Move, PlacedMove, isolate_errors
 from streamscale.control.node_loss import count_held_slots, count_loss_tolerant_slots
 from streamscale.graph.assignment import has_repeated_slot
+from streamscale.graph.transfer import MIN_INTERIM_BYTES
 from streamscale.scheduler.candidates import Candidate, SearchOptions, evaluate_placement, iterate_candidates
-from streamscale.scheduler.demand import compute_peak_worker_load, get_total_slots
+from streamscale.scheduler.demand import WeightedPlacement, compute_peak_worker_load, get_total_slots
+from streamscale.scheduler.objective import Objective
 from streamscale.scheduler.placement import NodeFilter
 from streamscale.scheduler.steps import MAX_STEP_S, divide_long_steps, plan_steps
 
@@ -17,6 +19,7 @@ from streamscale.scheduler.steps import MAX_STEP_S, divide_long_steps, plan_step
 LIFETIME_RANGE_S = (30.0, 1800.0)
 # A scale-up by this factor is applied even if it exceeds Move.max_duration_s: the job needs the nodes that are ready.
 MIN_LARGE_GROWTH = 1.1
+_MAX_UNDIVIDED_SCALE_UP_S = 60.0
 
 
 def reconcile_moves(
@@ -108,7 +111,8 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     is_urgent = job.is_urgent if move.cause == "policy" else unchanged.peak_load > job.saturation_limit
     if current.placement and not (must_wait or job.view.restarts_to_rescale):
         # Each step of a scale-up delays the policy's next decision.
-        if is_urgent and (move.cause != "policy" or objective.estimate_move_s(current, best.weighted) > MAX_STEP_S):
+        is_long = move.cause != "policy" or objective.estimate_move_s(current, best.weighted) > MAX_STEP_S
+        if is_urgent and is_long and not _is_filled_by_loans(move, objective, best.weighted):
             steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count, move.max_duration_s)
         # The load can rise further during a long scale-up, so the policy must be able to enlarge it.
         is_scale_up = move.cause == "policy" and job.needs_growth and not is_urgent
@@ -128,6 +132,17 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     peak_load = max(best.peak_load, objective.min_peak_load)
     price = price_second(best._replace(peak_load=peak_load + _get_noise_margin(move) * (peak_load > 1)))
     return horizon_s * (current_price - price) - objective.price_move(duration_s)
+
+
+def _is_filled_by_loans(move: Move, objective: Objective, target: WeightedPlacement) -> bool:
+    """Return whether added subtasks carry load while their state loads, and the policy can wait for the end."""
+    added_counts = {name: move.demand[name].parallelism - count for name, count in move.job.parallelism.items()}
+    return (
+        move.max_duration_s == math.inf
+        and min(added_counts.values()) >= 0
+        and any(count and move.demand[name].subtask_bytes >= MIN_INTERIM_BYTES for name, count in added_counts.items())
+        and objective._replace(is_late=False).estimate_move_s(move.job.current, target) < _MAX_UNDIVIDED_SCALE_UP_S
+    )
 
 
 def _get_noise_margin(move: Move) -> float:

@@ -6,9 +6,9 @@ It takes effect without a transfer. The new workers then borrow the key groups t
 from collections.abc import Mapping
 
 from streamscale.graph.assignment import Assignment
+from streamscale.graph.transfer import MIN_INTERIM_BYTES
 
-# If no added subtask gets this much state, the prefetch takes about as long as the additional switch would delay it.
-MIN_SUBTASK_BYTES = 128 << 20
+MIN_SUBTASK_BYTES = MIN_INTERIM_BYTES
 
 
 def plan_interim_assignment(
