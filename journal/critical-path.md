@@ -1,6 +1,6 @@
 # The critical path of a wide job on uneven machines
 
-Figures are measured, in one run each, unless they are marked. The VMs' hosts differ from run to run as much as the changes do, so each run gives its steal time.
+Figures are measured, in one run each, unless they are marked. The VMs' hosts differ from run to run as much as the changes do, so each run gives their speed.
 
 ## The problem
 
@@ -114,6 +114,38 @@ and a window of 20 epochs allowed 3.9 a second, each sized for 0.11 s.
 | 0.1 s, with pauses half as long | All | 3.0; 4.5 s |
 
 Epochs now last 0.06 s for each worker that shares a core. A rule that follows the measured pauses would keep them short on quiet hosts, but the small epochs that reveal a fixed cost are too rare for that.
+
+## The full size
+
+3,494 waiting workers and 2.02 TB on 175 VMs of 6 cores, with the default policy and a stated utilization of 0.665. The hosts took 0.31 cores on average, and up to 3.1.
+**It did not keep up: 1.11 M of 1.5 M events/s from 10 to 45 s**, against 785,000 at 90de64f5 on 155 VMs. The limit of fully busy workers is 2.10 M.
+
+| Phase: 50% / 90% / last machine, in seconds | From 10 to 45 s, during a prefetch | From 55 to 90 s, around a switch and a second rescale |
+| --- | --- | --- |
+| Read and parse | 0.20 / 0.23 / 0.35 | 0.20 / 0.22 / 0.55 |
+| `deduplicate` | 0.60 / 0.65 / 1.15 | 0.83 / 0.93 / 2.03 |
+| `sessions` | 1.38 / 1.47 / 2.03 | 2.30 / 2.48 / 4.48 |
+| `enrich` | 2.30 / 2.34 / 2.44 | 4.73 / 4.76 / 4.89 |
+| `branch0_state0` | 2.69 / 2.77 / 3.22 | 5.15 / 5.25 / 6.68 |
+| `branch0_state1` | 3.50 / 3.54 / 3.93 | 6.97 / 7.00 / 8.24 |
+| `branch0_state2` | 4.19 / 4.25 / 4.68 | 8.51 / 8.54 / 9.10 |
+| `branch0_state3` | 4.94 / 4.99 / 5.29 | 9.38 / 9.40 / 9.63 |
+| Uploaded, all branches | 5.44 / 5.55 / 5.97 | 9.64 / 9.69 / 10.15 |
+| **Committed**; the sum of the median tasks | **6.34**; 1.52 | **10.50**; 1.77 |
+| Sum of the long tails | 2.94 | 7.11 |
+| Workers' time in functions; in the engine; waiting | 48%; 4%; 47% | 31%; 3%; 66% |
+| Events/s | 1,109,000 | 754,000 |
+| Cores of the coordinator | 0.76 | 0.70 |
+
+In the first period the critical path was 56% tasks, 16% transfers, 13% lent values and 9% admission. One VM was last in 22% of the stages.
+
+What stands in the way, worst first:
+
+1. **A recovery put the lost state on the slowest machines.** The destroyed VM stopped commits for 22.9 s, and the job then ran at 2% for another 30 s. Four VMs each received
+   80 to 120 MB/s while their hosts took 1.6 to 3.1 of their cores. Presumably they had the free slots because the rescale had just moved work off them. A restore must spread by bytes, and avoid slow nodes.
+2. **The window of 15 epochs was full from 20 s on, while the workers were half idle.** The path has few queues, and is mostly each stage's last worker, so a deeper window should raise the rate.
+   That is not measured. It would not shorten the path, which is already over the target: that needs the few worst VMs out of the exchange, not only relieved.
+3. **Rescales cost more than they gain here.** The policy forecast a utilization of 1.23 for the sources, in a job that waited for stragglers, and ordered four moves of 28 to 60 s. The switch of the first left 317,000 events/s for 10 s.
 
 ## Questions for many machines
 
