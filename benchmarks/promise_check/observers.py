@@ -134,10 +134,11 @@ class Observer:
         threads = [threading.Thread(target=self._reread_output, args=item) for item in readers.items()]
         for thread in threads:
             thread.start()
-        contents = {path.name: path.read_bytes() for path in self._list_files()}
+        paths = list(self._list_files())
+        contents = {path.name: path.read_bytes() for path in paths}
         for name, checksums in recording.file_checksums.items():
             checksums.add(zlib.crc32(contents[name]) if name in contents else -1)
-        for path in self._list_files():
+        for path in paths:
             records = msgspec.json.Decoder().decode_lines(contents[path.name])
             recording.file_records += records
             recording.file_written_at_s += [path.stat().st_mtime] * len(records)
