@@ -119,6 +119,7 @@ Epochs now last 0.06 s for each worker that shares a core. A rule that follows t
 
 3,494 waiting workers and 2.02 TB on 175 VMs of 6 cores, with the default policy and a stated utilization of 0.665. The hosts took 0.31 cores on average, and up to 3.1.
 **It did not keep up: 1.11 M of 1.5 M events/s from 10 to 45 s**, against 785,000 at 90de64f5 on 155 VMs. The limit of fully busy workers is 2.10 M.
+The output of all 300,029,134 events was right.
 
 | Phase: 50% / 90% / last machine, in seconds | From 10 to 45 s, during a prefetch | From 55 to 90 s, around a switch and a second rescale |
 | --- | --- | --- |
