@@ -101,3 +101,19 @@ after each incident, so a rise must occur in two of three. `weekly-event` is fre
 - The forecast trusted the cost of a throttled sink, which rises with each subtask, and requested 700 nodes for a job on 13. It now waits while a limit is suspected.
 - Giving stateless shares to running workers only in the last step changed one of three seeds, for the worse.
 - Evaluating jobs during a planning cycle was not built. Both need the GIL, and only the next cycle applies a decision, so no action would come sooner.
+
+## Migrations between two scale-ups
+
+`fleet-spikes` failed its limit of 86.4 s after 1dd458de, which changed only the tolerance of small reservations, and so the placements at the spikes.
+The trace showed an older fault. A spike takes two scale-ups, and the reservations grow between them. The overload observer then migrated the job,
+and the policy could not rescale until that move had ended. Simulated, one run each, since the scenario is deterministic:
+
+| Variant | Worst job late | Maximum lag | Node seconds |
+| --- | --- | --- | --- |
+| Before | 90 s | 15.6 s | 2,423,820 |
+| The old tolerance | 60 s | | 2,412,690 |
+| No move for an overloaded worker while the policy measures a new size | 90 s | 12.9 s | 2,410,120 |
+| No eviction from an overloaded node during that time | 70 s | 12.3 s | 2,406,100 |
+| **Both (chosen)** | 40 s | 11.8 s | 2,405,020 |
+
+Also holding every job with a utilization over 1 gave the same figures, and would strand a job that cannot grow.

@@ -105,6 +105,16 @@ def test_overload_must_outlast_the_cost_of_its_transfer_unless_it_saturates_the_
     assert 60 < measure_delay_s(1.08, 1e9) < 200
 
 
+def test_overloaded_job_is_not_migrated_while_the_policy_measures_its_size():
+    demand = dict.fromkeys(("source0", "source1"), GroupDemand(1, 0.7))
+    loop, nodes = start_loop(demand, dict.fromkeys(demand, list_slots(1)), 1)
+    job = loop.jobs["job"]
+    job.is_measured, job.autoscaler.awaits_measurement = True, lambda _: True
+    assert not any(loop.plan_cycle(nodes, now_s).rescales for now_s in range(10))
+    job.autoscaler.awaits_measurement = lambda _: False
+    assert [action.cause for action in loop.plan_cycle(nodes, 10).rescales] == ["overload"]
+
+
 def test_slight_overload_at_a_high_utilization_moves_nothing():
     assert measure_delay_s(1.01, 1e9, target_utilization=0.9) == math.inf
 

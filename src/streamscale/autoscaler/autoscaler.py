@@ -179,6 +179,11 @@ class JobAutoscaler:
         """Return whether the last reported freshness or backlog exceeds the freshness target."""
         return max(self._freshness_s, self._estimate.get_lag_s()) > self._config.settings.freshness_target_s
 
+    def awaits_measurement(self, parallelism: Parallelism) -> bool:
+        """Return whether a job that has been measured still lacks the costs that a rescale from parallelism needs."""
+        groups = self._estimate.groups
+        return self._is_measured and not all(groups[name].is_measured_at(count) for name, count in parallelism.items())
+
     def can_forecast_backlog(self) -> bool:
         """Return False while the costs may include cache misses or waits for an external system."""
         config, estimate = self._config, self._estimate

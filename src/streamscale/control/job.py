@@ -119,6 +119,11 @@ class ManagedJob:
         return self.decision is not None and any(group.utilization > 1 for group in self.decision.groups.values())
 
     @property
+    def awaits_measurement(self) -> bool:
+        """Whether the policy is measuring a new size. A migration in flight would delay the rescale that may follow."""
+        return self.is_automatic and self.is_measured and self.autoscaler.awaits_measurement(self.parallelism)
+
+    @property
     def is_scale_up_delayed(self) -> bool:
         """Whether a group has saturated during a move in flight that does not add subtasks."""
         return self._may_delay_scale_up and self.min_peak_load > self.saturation_limit

@@ -58,7 +58,8 @@ class OverloadObserver:
     def relieve_workers(self, cycle: Cycle) -> None:
         for name, peak_load in sorted(self._peak_loads.items()):
             job = cycle.jobs[name]
-            is_held = job.view.settings.paused and not job.has_lost_node
+            may_rescale_soon = job.awaits_measurement and not self._list_slow_nodes(job)
+            is_held = (job.view.settings.paused or may_rescale_soon) and not job.has_lost_node
             if name in cycle.accepted or job.view.pending_placement or not job.view.placement or is_held:
                 continue
             severity = job.build_objective(job.demand).price_overload(peak_load)
@@ -139,7 +140,9 @@ def _relieve_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob], horizo
     jobs = [
         job
         for job in jobs
-        if cycle.may_optimize(job) and not job.lacks_metrics and node.footprints[job.view.name].final_slots
+        if cycle.may_optimize(job)
+        and not (job.lacks_metrics or job.awaits_measurement)
+        and node.footprints[job.view.name].final_slots
     ]
     smallest = sorted(jobs, key=lambda job: node.footprints[job.view.name].final_slots)[:1]
     return reconcile_moves(cycle, _iterate_evictions(cycle, node, jobs), horizon_s) or (
