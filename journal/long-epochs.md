@@ -57,6 +57,9 @@ decaying peak of the mean over the job's nodes, and the scheduler plans with it.
   64 MiB, and raises its reservation afterwards. The controller then moves it, also while it is failing.
 - The agent used to kill the worker furthest over its reservation. Once reservations follow growth, that is an innocent one. It kills the largest.
 
+A fourth came later. A job that had leaked kept the whole node reserved, with a half-life of ten minutes, and the agent refused the restart of a neighbour.
+A required start now counts other workers at their measured size, and the size at an exit expires when the successor has outlived it.
+
 With 400 workers the agent's quick estimate always exceeded the node's memory, because it counts shared pages in each worker. It would have read every
 `smaps_rollup` four times a second (from reading the code). It now remembers each worker's shared amount.
 

@@ -36,3 +36,9 @@ def test_merged_metrics_separate_generations_and_carry_the_oldest_age():
         (2, OperatorMetrics(subtask_count=2, age_s=4)),
     ]
     assert merger.take_reports(now_s=11, host_speed=1.0) == []
+
+
+def test_required_request_cannot_have_memory_that_is_in_use():
+    account = WorkerAccount()
+    account.reservation, account.memory_bytes = Reservation(memory_bytes=600 << 20), 400 << 20
+    assert account.get_usage(is_request_required=True).memory_bytes == 400 << 20

@@ -148,6 +148,13 @@ async def test_reservations_cannot_exceed_the_node(start_agent):
         assert not (await coordinator.set_workers("second", **held)).refusal
 
 
+async def test_unused_reservation_does_not_keep_another_job_from_restarting(start_agent):
+    async with start_agent(size=NodeSize(slot_count=1, memory_mb=1000)) as coordinator:
+        await coordinator.set_workers("leaked-earlier", memory_bytes=1000 << 20)
+        assert "memory_bytes" in (await coordinator.set_workers("moving", memory_bytes=64 << 20)).refusal
+        assert not (await coordinator.set_workers("restarting", overcommit=True, memory_bytes=64 << 20)).refusal
+
+
 async def test_only_an_empty_node_is_released(start_agent):
     async with start_agent() as coordinator:
         node = (coordinator.node_address, coordinator.credentials, "node")

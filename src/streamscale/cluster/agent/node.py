@@ -195,7 +195,7 @@ class Node:
         other_workers = (worker for worker in self.list_workers() if job.workers.get(worker.slot_index) is not worker)
         return find_refusal(
             self._capacity,
-            others=sum_reservations(worker.account.get_usage() for worker in other_workers),
+            others=sum_reservations(worker.account.get_usage(command.is_required) for worker in other_workers),
             held=sum_reservations(worker.account.reservation for worker in job.workers.values()),
             requested=sum_reservations(spec.reservation for spec in command.workers.values()),
         )

@@ -4,6 +4,7 @@ from collections.abc import Collection, Iterable
 
 from streamscale.protocol.worker import MetricsReport
 from streamscale.scheduler.admission import Reservation
+from streamscale.scheduler.demand import WORKER_MEMORY_BYTES
 
 # What a worker takes besides WorkerAccount.memory_bytes: its copies of the fork server's pages, and page tables.
 _BASE_MEMORY_BYTES = 17 << 20
@@ -23,10 +24,12 @@ class WorkerAccount:
         if report.operators:
             self._state_bytes = sum(metrics.state_bytes for metrics in report.operators.values())
 
-    def get_usage(self) -> Reservation:
+    def get_usage(self, is_request_required: bool = False) -> Reservation:
+        """Return what another job's request cannot have. A required request may have reserved but unused memory."""
         reserved = self.reservation
+        memory_bytes = min(reserved.memory_bytes, WORKER_MEMORY_BYTES) if is_request_required else reserved.memory_bytes
         return Reservation(
-            reserved.cpu, max(reserved.memory_bytes, self.memory_bytes), max(reserved.disk_bytes, self._state_bytes)
+            reserved.cpu, max(memory_bytes, self.memory_bytes), max(reserved.disk_bytes, self._state_bytes)
         )
 
 

@@ -335,7 +335,7 @@ class JobMachine:
 
     def _handle_failure(self, slot: Slot, failure: protocol.Failed, now_s: float) -> None:
         had_attempt, was_placing = isinstance(self.state, WithAttempt), isinstance(self.state, Placing)
-        self.context.measurements.memory.add_measurement(slot.node_id, failure.worker_memory_bytes)
+        self.context.measurements.memory.record_exit(slot.node_id, failure.worker_memory_bytes, now_s)
         self.context.measurements.memory.update_reservation(self._get_node_ids(), now_s)
         if self._handle_lost_workers({slot}, failure.reason, now_s) or was_placing:
             self._retries.record_failure(failure.reason, failure.is_persistent, now_s)

@@ -56,7 +56,7 @@ class JobMeasurements:
     def add_metrics(self, slot: Slot, report: MetricsReport, now_s: float) -> None:
         self._reports[slot] = (now_s, report)
         self.counters = add_increments(self.counters, report.counters)
-        self.memory.add_measurement(slot.node_id, report.worker_memory_bytes)
+        self.memory.add_measurement(slot.node_id, report.worker_memory_bytes, now_s)
         self._new_report_times_s.pop(slot, None)
         self._new_report_times_s[slot] = now_s
 
