@@ -34,7 +34,8 @@ def test_dashboard_filters_4000_jobs_by_team_and_a_teams_link_shows_only_its_job
         expect(jobs).to_contain_text("1 to 50 of 4,000")
         teams.get_by_role("link", name="team-7", exact=True).click()
         expect(jobs).to_contain_text("1 to 50 of 100")
-        expect(jobs.get_by_role("link").first).to_have_text("team-7.job-7")
+        # Equally healthy rows are sorted by the numbers in their names.
+        expect(jobs.get_by_role("link")).to_have_text([f"team-7.job-{index}" for index in range(7, 2000, 40)])
         page.reload()
         expect(page.get_by_role("combobox", name="Team")).to_have_value("team-7")
         expect(page.locator(".tile", has_text="Reserved slots")).to_contain_text("quota 100")
@@ -70,7 +71,9 @@ def test_job_page_shows_nodes_loads_a_lost_node_and_the_full_limit(page, tmp_pat
 
         page.get_by_role("link", name="ads.busy").click()
         nodes, node_ids = page.get_by_role("region", name="Nodes"), sorted(cluster.get_agents())
-        expect(nodes.locator("td[data-title=Node]")).to_have_text(node_ids)
+        node_cells = nodes.locator("td[data-title=Node]")
+        expect(node_cells).to_have_count(2)
+        assert sorted(node_cells.all_inner_texts()) == node_ids  # Tables put node-47c2 before node-322d.
         loads = page.get_by_role("region", name="Subtask load")
         expect(loads.locator("td[data-title=Median]").last).to_have_text(re.compile(r"[1-9]\d%"))
         cluster.get_agents()[node_ids[0]].kill()

@@ -1,6 +1,7 @@
 import random
 import threading
 
+from streamscale.engine.state.copies import ValueCopy
 from streamscale.protocol.worker import EpochDone, RestoreProgress
 from tests.engine.operators.test_keyed_state import run_checkpoint
 from tests.engine.operators.test_operators import define_job
@@ -42,7 +43,7 @@ def test_restoring_worker_requests_later_epochs_while_the_first_waits(start_work
     assert harness.output["output"] == {key: [True] for key in (0, 10, 50, 90)} and len(requests) == 3
 
 
-def test_only_a_worker_that_reads_segments_reports_its_restore(start_workers):
+def test_only_a_worker_that_reads_segments_reports_its_restore(start_workers, monkeypatch):
     events = [(key, 0, 0) for key in range(KEY_COUNT)]
     harness = start_workers(define_job(events, lambda each: each.process("state", keep_document, state=bytes)), 1)
     run_checkpoint(harness, KEY_COUNT)
@@ -50,7 +51,17 @@ def test_only_a_worker_that_reads_segments_reports_its_restore(start_workers):
     harness.checkpoint()
     assert not harness.get_events(RestoreProgress)
     harness.kill_worker(*harness.workers)
+    are_rows_reported, run_paced_copy = threading.Event(), ValueCopy.run_paced_copy
+
+    def copy_after_first_report(copy, background):
+        assert are_rows_reported.wait(120)
+        run_paced_copy(copy, background)
+
+    # If the values arrive within the step that loads the rows, one report covers both.
+    monkeypatch.setattr(ValueCopy, "run_paced_copy", copy_after_first_report)
     harness.deploy(harness.assignment)
+    harness.run_until(lambda: harness.get_events(RestoreProgress, is_complete=False))
+    are_rows_reported.set()
     harness.run_until(lambda: harness.get_events(RestoreProgress, is_complete=True))
     rows, values = harness.get_events(RestoreProgress)
     assert 0 < rows.request_count <= values.request_count
