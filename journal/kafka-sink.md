@@ -47,6 +47,13 @@ Measured with 2.17 against Kafka 4.3.2, and checked in its source.
 Confluent's `AvroDeserializer` took 20 µs for a record of five integers, and fastavro alone 5 µs. The formats therefore use Confluent's client only for schemas. That also separates a registry's failure,
 which must stop the job, from a bad value, which must not. `MessageToDict` turns 64-bit integers into text and bytes into base64, so Protobuf has its own conversion.
 
+The tests first had a stand-in for the registry. Maven Central has no build of Confluent's and conda-forge none of Karapace, but Apicurio Registry 2.3.1 is on Maven Central and starts in 3 s. Every format test passed against it.
+Reading Confluent's source (`KafkaSchemaRegistry.get`) and its Python serializer found two faults that neither server would show:
+
+- A replica looks an ID up in its own copy, without asking the leader, so it answers 40403 for a schema that was registered a moment ago. A valid message became a dead letter. The source now asks for 2 s.
+  Waiting for every unknown ID would let corrupt messages stop a job, so one wait in vain is followed by 20 s without one. Unknown IDs are not cached, which would prolong a replica's wrong answer.
+- A value whose whole schema is `bytes` has no length prefix. It was decoded wrongly.
+
 ## Results
 
 The relay example on a backlog of 500,000 messages, alternating with Quix Streams 3.28.2 with exactly-once, a commit interval of 1 s and otherwise its defaults, on one broker and an idle 32-core machine. Both outputs were checked.

@@ -1,12 +1,13 @@
-"""Avro and Protobuf through a real broker. The peers are the serializers of Confluent's client library."""
+"""Avro and Protobuf through a real broker and registry. The peers are the serializers of Confluent's library."""
 
+import itertools
 import json
 import random
 from contextlib import closing, suppress
 from datetime import UTC, datetime
 
 import pytest
-from confluent_kafka.schema_registry import Schema, SchemaReference, SchemaRegistryClient
+from confluent_kafka.schema_registry import Schema, SchemaReference
 from confluent_kafka.schema_registry.avro import AvroDeserializer, AvroSerializer
 from confluent_kafka.schema_registry.protobuf import ProtobufDeserializer, ProtobufSerializer
 from confluent_kafka.serialization import SerializationContext
@@ -14,11 +15,12 @@ from google.protobuf import descriptor_pb2, descriptor_pool, message_factory, st
 
 from streamscale.api.connectors import RejectedRecordsError
 from streamscale.connectors import Avro, KafkaSink, Protobuf
+from streamscale.connectors.formats import schema_registry
 from streamscale.connectors.formats.base import is_decode_error
 from streamscale.connectors.record_parsing import RECORD_ERRORS
 from streamscale.errors import InvalidInputError
 from tests.support.cluster import OutputReader, rescale_and_wait, start_cluster, submit_file
-from tests.support.kafka.schema_registry import SchemaRegistryServer
+from tests.support.kafka.schema_registry import RegistryProxy, start_schema_registry
 from tests.support.kafka.topics import Topic, read_indexes
 from tests.support.output_parts import build_part
 from tests.support.waiting import wait_until
@@ -77,11 +79,17 @@ def build_heartbeat_type():
 Heartbeat = build_heartbeat_type()
 
 
+@pytest.fixture(scope="module")
+def registry_port(tmp_path_factory):
+    with start_schema_registry(tmp_path_factory.mktemp("registry")) as port:
+        yield port
+
+
 @pytest.fixture
-def registry():
-    with closing(SchemaRegistryServer()) as server:
-        server.client = SchemaRegistryClient({"url": server.url})
-        yield server
+def registry(registry_port, monkeypatch):
+    monkeypatch.setitem(schema_registry._DEFAULT_CONFIG, "timeout", 60)  # A new JVM's first replies are slow.
+    with closing(RegistryProxy(registry_port)) as proxy:
+        yield proxy
 
 
 def build_schema(*fields, name="Heartbeat"):
@@ -129,16 +137,41 @@ def test_avro_schema_with_references(registry):
 @pytest.mark.parametrize("failure", [(401, {"error_code": 401}), (500, "no JSON object"), (404, {"error_code": 404})])
 def test_registry_failure_is_no_dead_letter(kafka, registry, failure):
     topic, schema = Topic(kafka), build_schema(INDEX_FIELD)
-    kafka.produce_values(topic.name, [serialize_avro(registry, schema, {"index": 0})])
-    registry.failure = failure
+    kafka.produce_values(topic.name, [content := serialize_avro(registry, schema, {"index": 0})])
+    registry.failures = itertools.repeat(failure)
     job = topic.start_job(decode=Avro(registry.url))
-    with pytest.raises(ConnectionError, match="cannot look up schema 1 in the schema registry"):
+    with pytest.raises(ConnectionError, match=f"cannot look up schema {int.from_bytes(content[:5])} in the schema"):
         read_indexes(job, 1)
     with pytest.raises(ConnectionError, match=f"cannot register the schema of subject '{topic.name}-value'"):
         publish_records(topic, [{"index": 1}], Avro(registry.url, schema))
-    registry.failure = None
+    registry.failures = iter(())
     job.restart()
     assert (read_indexes(job, 1), job.dead_letters) == ([0], [])
+
+
+def test_schema_that_a_replica_does_not_have_yet_is_no_dead_letter(registry, monkeypatch):
+    monkeypatch.setattr(schema_registry, "_REPLICATION_TIMEOUT_S", 60)
+    content = serialize_avro(registry, build_schema(INDEX_FIELD), {"index": 1})
+    registry.failures = iter([(404, {"error_code": 40403, "message": "Schema not found"})] * 3)
+    assert Avro(registry.url).decode_value(content) == {"index": 1}
+
+
+def test_unknown_schema_ids_cost_only_one_wait(registry, monkeypatch):
+    monkeypatch.setattr(schema_registry, "_REPLICATION_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(schema_registry, "_MIN_WAIT_INTERVAL_S", 3600)
+    decode, request_counts = Avro(registry.url).decode_value, []
+    for schema_id in range(1000, 1010):
+        with pytest.raises(ValueError, match=f"no schema with the ID {schema_id}"):
+            decode(schema_id.to_bytes(5))
+        request_counts.append(registry.request_count)
+    assert request_counts[-1] == request_counts[0] + 9
+
+
+@pytest.mark.parametrize("schema", ['"bytes"', '{"type": "bytes"}'])
+def test_bytes_schema_has_no_length_prefix(registry, schema):
+    content, message_format = serialize_avro(registry, schema, b"\2ab"), Avro(registry.url, schema)
+    assert message_format.decode_value(content) == b"\2ab"
+    assert AvroDeserializer(registry.client)(message_format.create_encoder("bytes")(b"\2ab")) == b"\2ab"
 
 
 def test_avro_sink_registers_its_schema_and_rejects_records_that_do_not_match(kafka, registry):
@@ -149,7 +182,7 @@ def test_avro_sink_registers_its_schema_and_rejects_records_that_do_not_match(ka
     assert list(raised.value.reasons) == [1, 2, 3, 4]
     content, tombstone = publish_records(topic, [records[0], None], encode)
     assert (AvroDeserializer(registry.client)(content), tombstone) == (records[0], None)
-    assert list(registry.subjects) == [f"{topic.name}-value"]
+    assert registry.client.get_latest_version(f"{topic.name}-value").schema_id == int.from_bytes(content[:5])
 
 
 def test_sink_without_auto_register_waits_for_its_schema(kafka, registry):
@@ -157,8 +190,8 @@ def test_sink_without_auto_register_waits_for_its_schema(kafka, registry):
     encode = Avro(registry.url, schema, subject="shared", auto_register=False)
     with pytest.raises(ConnectionError, match="cannot look up the schema of subject 'shared'"):
         publish_records(topic, [{"index": 1}], encode)
-    registry.client.register_schema("shared", Schema(schema, "AVRO"))
-    assert publish_records(topic, [{"index": 1}], encode) == [b"\0\0\0\0\1\2"]
+    schema_id = registry.client.register_schema("shared", Schema(schema, "AVRO"))
+    assert publish_records(topic, [{"index": 1}], encode) == [schema_id.to_bytes(5) + b"\2"]
 
 
 def test_protobuf_source_reads_plain_and_framed_values_and_dead_letters_truncated_ones(kafka, registry):

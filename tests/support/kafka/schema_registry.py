@@ -1,54 +1,73 @@
-"""An in-memory server on loopback with the requests of Confluent's Schema Registry API that its Python client sends."""
+"""Apicurio Registry on loopback, and a proxy that can answer in its place."""
 
 import json
 import threading
+from contextlib import closing, contextmanager, suppress
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from urllib.parse import unquote, urlsplit
+
+from confluent_kafka.schema_registry import SchemaRegistryClient
+
+from streamscale.cluster.server_process import ServerProcess, allocate_port
+from tests.support.kafka.cluster import SMALL_JVM_OPTIONS, TIMEOUT_S
+from tests.support.kafka.installation import install_schema_registry
+from tests.support.waiting import wait_until
+
+API_PATH = "/apis/ccompat/v6"
 
 
-class SchemaRegistryServer(ThreadingHTTPServer):
-    def __init__(self):
+@contextmanager
+def start_schema_registry(directory):
+    """Yield its port."""
+    options = ["-Dquarkus.http.host=127.0.0.1", f"-Dquarkus.http.port={(port := allocate_port())}"]
+    command = ["java", *SMALL_JVM_OPTIONS, *options, "-jar", install_schema_registry()]
+    process = ServerProcess(command, directory / "registry.log")
+
+    def is_ready():
+        process.verify_running()
+        with suppress(ConnectionError):
+            return send_request(port, "GET", f"{API_PATH}/subjects")[0] == 200
+
+    try:
+        wait_until(is_ready, TIMEOUT_S, "the schema registry", interval_s=0.2)
+        yield port
+    finally:
+        process.stop()
+
+
+def send_request(port, method, path, body=None, headers=()):
+    with closing(HTTPConnection("127.0.0.1", port, timeout=TIMEOUT_S)) as connection:
+        connection.request(method, path, body, dict(headers))
+        return (response := connection.getresponse()).status, response.read()
+
+
+class RegistryProxy(ThreadingHTTPServer):
+    """`url` is the proxy's. `client` bypasses it."""
+
+    def __init__(self, registry_port):
         super().__init__(("127.0.0.1", 0), RequestHandler)
-        self.url = f"http://127.0.0.1:{self.server_address[1]}"
-        self.schemas = []  # by ID, less 1
-        self.subjects = {}  # the IDs of each one's versions
-        self.failure = None  # the status and the body with which every request is answered
+        self.registry_port, self.url = registry_port, f"http://127.0.0.1:{self.server_port}{API_PATH}"
+        self.client = SchemaRegistryClient({"url": f"http://127.0.0.1:{registry_port}{API_PATH}", "timeout": TIMEOUT_S})
+        self.failures = iter(())  # the status and the body with which each of the next requests is answered
+        self.request_count = 0
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
     def close(self):
         self.shutdown()
         self.server_close()
 
-    def describe_version(self, subject, schema_id):
-        version = self.subjects[subject].index(schema_id) + 1
-        return self.schemas[schema_id - 1] | {"subject": subject, "id": schema_id, "version": version}
-
-    def build_response(self, path, schema):
-        schema_id = self.schemas.index(schema) + 1 if schema in self.schemas else None
-        match path:
-            case ["schemas", "ids", number] if 0 < int(number) <= len(self.schemas):
-                return 200, self.schemas[int(number) - 1]
-            case ["subjects", subject, "versions", version]:
-                return 200, self.describe_version(subject, self.subjects[subject][int(version) - 1])
-            case ["subjects", subject, "versions"]:
-                self.schemas += [] if schema_id else [schema]
-                self.subjects.setdefault(subject, []).append(schema_id := schema_id or len(self.schemas))
-                return 200, self.describe_version(subject, schema_id)
-            case ["subjects", subject] if schema_id in self.subjects.get(subject, ()):
-                return 200, self.describe_version(subject, schema_id)
-            case ["schemas" | "subjects", *_]:
-                return 404, {"error_code": 40403, "message": "Schema not found"}
-        return 404, {"error_code": 404, "message": "HTTP 404 Not Found"}
-
 
 class RequestHandler(BaseHTTPRequestHandler):
     def do_GET(self):
-        schema = json.loads(self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null")
-        path = [unquote(segment) for segment in urlsplit(self.path).path.split("/")[1:]]
-        status, body = self.server.failure or self.server.build_response(path, schema)
+        self.server.request_count += 1
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if failure := next(self.server.failures, None):
+            status, body = failure[0], json.dumps(failure[1]).encode()
+        else:
+            status, body = send_request(self.server.registry_port, self.command, self.path, body, self.headers.items())
         self.send_response(status)
         self.end_headers()
-        self.wfile.write(json.dumps(body).encode())
+        self.wfile.write(body)
 
     do_POST = do_GET
 

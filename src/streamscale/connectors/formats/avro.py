@@ -45,6 +45,8 @@ class Avro(MessageFormat):
         buffer = BytesIO(content)
         if (writer_schema := self._writer_schemas.get(header := buffer.read(HEADER_SIZE_BYTES))) is None:
             writer_schema = self._writer_schemas[header] = self._load_writer_schema(header)
+        if _is_bytes_schema(writer_schema):
+            return buffer.read()
         return self._read_value(buffer, writer_schema, self._schema)
 
     def create_encoder(self, topic: str) -> Callable[[Any], bytes]:
@@ -59,6 +61,8 @@ class Avro(MessageFormat):
                 validate(value, schema)  # The writer alone would store 1.5 as the long 1.
             except ValidationError as error:
                 raise ValueError(f"the record does not match the Avro schema: {error.errors[0]}") from None
+            if _is_bytes_schema(schema):
+                return get_header() + bytes(value)
             self._write_value(buffer := BytesIO(), schema, value)
             return get_header() + buffer.getvalue()
 
@@ -83,6 +87,11 @@ class Avro(MessageFormat):
             raise ValueError(f"schema {schema_id} has the type {schema.schema_type}; expected AVRO")
         with self._registry.use_client(f"resolve schema {schema_id}") as client:
             return _parse_registered_schema(client, schema, {}, set())
+
+
+def _is_bytes_schema(schema: Any) -> bool:
+    """Confluent's serializers write such a value without Avro's length prefix."""
+    return bool((schema["type"] if isinstance(schema, dict) else schema) == "bytes")
 
 
 def _parse_registered_schema(client: Any, schema: Any, named_schemas: dict[str, Any], loaded: set[str]) -> Any:
