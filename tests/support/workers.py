@@ -85,6 +85,7 @@ class WorkerHarness:
         create_cluster_id(self.store)
         self.workers, self.relays, self.links = {}, defaultdict(Relay), defaultdict(deque)
         self.attempt = self.generation = self.epoch = self.committed_epoch = self.message_count = 0
+        self.checkpoint_attempt = 0
         self.links_opened = Future()
         self.links_opened.set_result(None)
         self.watermarks = {0: NO_WATERMARK_MS}
@@ -144,19 +145,20 @@ class WorkerHarness:
         self._broadcast(protocol.CancelPrefetch(self.attempt))
         self._stop_unused_workers()
 
-    def checkpoint(self, watermark_ms=NO_WATERMARK_MS):
+    def checkpoint(self, watermark_ms=NO_WATERMARK_MS, is_announced=True):
         """Start a checkpoint epoch, and commit everything up to it."""
         self.start_epoch(watermark_ms, is_checkpoint=True)
         worker_count = len(self.assignment.get_slots())
         self.run_until(lambda: len(self.get_events(protocol.EpochDone, epoch=self.epoch)) == worker_count)
-        self.commit_epochs(self.epoch)
+        self.commit_epochs(self.epoch, is_announced)
 
-    def commit_epochs(self, last_epoch):
+    def commit_epochs(self, last_epoch, is_announced=True):
         for epoch in range(self.committed_epoch + 1, last_epoch + 1):
             for done in self.get_events(protocol.EpochDone, epoch=epoch):
                 self._commit_report(done)
-        self.committed_epoch = last_epoch
-        self._broadcast(protocol.Commit(self.attempt, last_epoch, self.assignment.generation, last_epoch))
+        self.committed_epoch, self.checkpoint_attempt = last_epoch, self.attempt
+        if is_announced:
+            self._broadcast(protocol.Commit(self.attempt, last_epoch, self.assignment.generation, last_epoch))
         self._stop_unused_workers()
 
     def get_events(self, event_type, **fields):
@@ -249,6 +251,7 @@ class WorkerHarness:
             unpublished=[],
             variables={},
             partition_states={source: dict(states) for source, states in self.partition_states.items()},
+            checkpoint_attempt=self.checkpoint_attempt,
         )
         self.links["coordinator", str(slot.index)].append(deploy)
 

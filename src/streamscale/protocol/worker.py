@@ -85,6 +85,7 @@ class Deploy(Message):
     submitted_at_s: float = 0.0  # see JobContext
     submitted_files: SubmittedFiles = {}
     download_limit: DownloadLimit = DownloadLimit()
+    checkpoint_attempt: int = 0  # that wrote the checkpoint. Its workers may not have received the Commit.
 
 
 class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):

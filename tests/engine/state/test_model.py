@@ -41,6 +41,8 @@ def fail_attempt(cluster):
     random = cluster.random
     cluster.run_epoch(random.choice(300, 20, replace=False), rewrite_fraction=0.5, delete_fraction=0.2)
     cluster.commit(random.integers(3), notify=False)
+    for store in cluster.stores if cluster.epoch % 2 else ():  # as for a Deploy with their checkpoint_attempt
+        store.commit(cluster.committed[0])
     if random.random() < 0.6:
         cluster.replace_store(random.integers(WORKER_COUNT))
     cluster.restore(draw_owners(cluster) if random.random() < 0.5 else cluster.committed[2], random.random() < 0.8)

@@ -10,6 +10,7 @@ import pytest
 from streamscale import Job
 from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from streamscale.engine.exchange import relay
+from streamscale.engine.state.loading import SegmentLoader
 from streamscale.engine.state.store import StateStore
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.protocol import worker as protocol
@@ -183,12 +184,32 @@ def test_output_with_subtasks_that_keep_their_loans_equals_that_of_one_worker(st
     assert run_to_end(harness) == expected
 
 
-def test_borrower_of_a_lost_lender_fails_the_attempt_and_keeps_its_own_state(start_workers):
-    def build_list_job():
-        job = Job("job", key_groups=16)
-        job.source("values", base.build_source(3, int)).process("lists", append_value, state=list[int]).sink("sink")
-        return job
+def build_list_job():
+    job = Job("job", key_groups=16)
+    job.source("values", base.build_source(3, int)).process("lists", append_value, state=list[int]).sink("sink")
+    return job
 
+
+def test_lender_that_missed_the_last_commit_loads_only_the_changes_of_its_borrowers(start_workers, monkeypatch):
+    expected = run_to_end(start_workers(build_list_job, parallelism=1))
+    harness = start_workers(build_list_job, parallelism=2)
+    harness.checkpoint(get_watermark_ms(harness))
+    loan_epoch = harness.epoch + 1
+    RandomShifts(harness).shift()
+    harness.checkpoint(get_watermark_ms(harness), is_announced=False)
+    loaded_epochs, load_segments = [], SegmentLoader.load_segments
+
+    def record_segments(loader, segments, is_limited):
+        loaded_epochs.extend(segment.info.epoch for segment, _ in segments)
+        return load_segments(loader, segments, is_limited)
+
+    monkeypatch.setattr(SegmentLoader, "load_segments", record_segments)
+    harness.deploy(harness.assignment)
+    assert run_to_end(harness) == expected
+    assert min(loaded_epochs) > loan_epoch
+
+
+def test_borrower_of_a_lost_lender_fails_the_attempt_and_keeps_its_own_state(start_workers):
     expected = run_to_end(start_workers(build_list_job, parallelism=1))
     harness = start_workers(build_list_job, parallelism=2)
     harness.checkpoint(get_watermark_ms(harness))

@@ -141,6 +141,9 @@ class WorkerRuntime:
 
     def _deploy_attempt(self, deploy: Deploy) -> None:
         self._close_attempt()
+        # Without this, a lender could not tell its borrowers' segments from those of an attempt that it has missed.
+        for store in self._environment.stores.values() if deploy.checkpoint_attempt == self._attempt_number else ():
+            store.commit(deploy.epoch)
         self._attempt_number, self._stall_reason = deploy.attempt, ""
         self._metrics_due_s = time.monotonic() + _METRICS_INTERVAL_S
         addresses, shared_segments = dict(deploy.addresses), deploy.segments if deploy.shares_reads else []

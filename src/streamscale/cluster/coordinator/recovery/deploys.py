@@ -35,6 +35,7 @@ def build_deploy(context: JobContext, assignment: Assignment, partitions: Partit
         submitted_files=context.record.submitted_files,
         lineage=committed.lineage,
         partition_states={source: dict(states) for source, states in committed.partition_states.items()},
+        checkpoint_attempt=committed.checkpoint_attempt,
     )
 
 
