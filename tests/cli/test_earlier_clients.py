@@ -33,3 +33,14 @@ def test_keys_of_stored_versions_are_compared_by_running_their_code(project):
     project.run_command("rollback", "--dry-run")
     project.submit_job(factor=5)
     project.run_command("rollback", "--to=3")
+
+
+def test_order_of_a_dictionary_in_a_graph_of_release_0_5_is_compared_by_running_its_code(project):
+    def build_code(names):
+        key = "lambda event: list(NAMES | event)[0]"
+        return f"NAMES = dict.fromkeys({names!r})\n" + JOB.replace("events.process", f"events.key_by({key}).process")
+
+    with mock.patch("streamscale.submission.function_slices.can_use_unknown_order", return_value=False):
+        project.submit_job("--keep-state=sum", code=build_code("ab"))
+    assert "whose order has changed" in project.submit_job(code=build_code("ba"), expected_status=2)
+    project.submit_job(code=build_code("ab"), factor=2)

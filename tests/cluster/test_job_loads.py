@@ -58,3 +58,20 @@ def test_job_fails_if_workers_lack_a_connector_that_was_submitted(cluster):
         job.source("events", JsonLinesSource("input")).sink("out", directory and JsonLinesSink(directory))
     """)
     assert cluster.wait_until(lambda: cluster.has_failure("was a sink operator with a connector"), 90)
+
+
+ORDER_JOB = """
+NAMES = {names}
+list_names = lambda: NAMES
+events = job.source("events", JsonLinesSource("input"))
+events.key_by(lambda event: list(list_names())[event["index"]]).process("count", lambda *_: [{result}], state=int)
+"""
+
+
+def test_order_of_a_set_is_no_key_change_but_that_of_a_dictionary_is(cluster):
+    names = "dict.fromkeys(set('abcdefghijkl'))"
+    for result in (1, 2):
+        cluster.submit_job(ORDER_JOB.format(names=names, result=result))
+    refusal = cluster.submit_job(ORDER_JOB.format(names=f"dict.fromkeys(reversed({names}))", result=2), check=False)
+    assert refusal.returncode == 2
+    assert "'count' may depend on a dictionary whose order has changed" in refusal.stderr

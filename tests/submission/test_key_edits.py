@@ -32,9 +32,6 @@ LOOKUP = "\nstream = source.map('parse', lambda r: {'id': T[r['a']]}, setup=g).k
 WINDOW_STATE = """
 stream = source.window('first', size_s=1, state=Event, add=lambda s, r: s.fold(r), result=lambda w, s: s.build_row())
 stream = stream.key_by('id')"""
-INDIRECT_ORDER_XFAIL = pytest.mark.xfail(
-    reason="Some indirect key changes keep their state", strict=True, raises=AssertionError
-)
 # EDIT is 1 and 2.
 INDIRECT_CHANGES = [
     "def f(r):\n t = {}\n t['r'] = r\n t['r']['id'] = EDIT\n return r" + MAP,
@@ -314,21 +311,17 @@ def test_side_effect_of_a_method_in_a_filter_is_compared():
     assert list_changed_operators(code + MAP.replace(".map", ".filter"), "1", "2") == ["sum"]
 
 
-@INDIRECT_ORDER_XFAIL
 def test_order_of_a_returned_dictionary_is_compared():
     code = "T = {0: dict.fromkeys(EDIT)}\ng = lambda r: T[r['a']]\nf = lambda r: dict(zip(g(r), r['row']))" + MAP
     assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]
 
 
-@INDIRECT_ORDER_XFAIL
 def test_order_of_a_merged_dictionary_is_compared():
     code = "T = dict.fromkeys(EDIT)\nf = lambda r: dict(zip(T | {'x': 0}, r['row']))" + MAP
     assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]
 
 
-@pytest.mark.parametrize(
-    ("use", "expected"), [pytest.param("list({})[0]", ["sum"], marks=INDIRECT_ORDER_XFAIL), ("{}[r['b']]", [])]
-)
+@pytest.mark.parametrize(("use", "expected"), [("list({})[0]", ["sum"]), ("{}[r['b']]", [])])
 @pytest.mark.parametrize(
     ("code", "expression"),
     [
@@ -340,7 +333,7 @@ def test_order_of_a_merged_dictionary_is_compared():
         ("T = {0: (0, A)}\ndef f(r):\n n, t = T[r['a']]", "t"),
         ("T = {0: A}\ndef f(r):\n for k, t in T.items():\n  if k == r['a']: break", "t"),
         ("T = {0: A}\ndef f(r):\n for i, t in enumerate(T.values()):\n  if i == r['a']: break", "t"),
-        ("T = [A]\ndef f(r):\n for k, t in zip(r, reversed(T)):\n  if k: break", "t"),
+        ("T = [A]\ndef f(r):\n for k, t in zip(range(9), reversed(T)):\n  if k: break", "t"),
         ("def f(r):\n for t in (A, {}):\n  if r['a'] in t: break", "t"),
         ("T = {0: A}\ng = lambda t, r: t[r['a']]\ndef f(r):", "g(T, r)"),
         ("T = {0: A}\n@functools.cache\ndef g(k): return T[k]\ndef f(r):", "g(r['a'])"),
@@ -355,8 +348,15 @@ def test_order_of_an_indirectly_reached_dictionary_matters_only_if_it_is_iterate
     assert list_changed_operators(code, "'ab'", "'ab'") == []
 
 
+@pytest.mark.parametrize("use", ["list(t)[0]", "t[r['b']]"])
+def test_order_of_a_dictionary_is_compared_beside_a_loop_over_an_unknown_value(use):
+    """An earlier operator can have built r from the dictionary."""
+    code = f"T = [dict.fromkeys(EDIT)]\ndef f(r):\n for k, t in zip(r, reversed(T)):\n  if k: break\n return {use}{KEY}"
+    assert list_changed_operators(code, "'ab'", "'ba'") == ["sum"]
+    assert list_changed_operators(code, "'ab'", "'ab'") == []
+
+
 @pytest.mark.parametrize("helper", ["lambda t, **options: list(t)", "lambda *tables: list(tables[0])"])
-@INDIRECT_ORDER_XFAIL
 def test_order_of_a_dictionary_for_a_variadic_helper_is_compared(helper):
     code = f"A = dict.fromkeys(EDIT)\ng = {helper}\nf = lambda r: g(A)[r['a']]{KEY}"
     assert list_changed_operators(code, "'ab'", "'ba'") == ["sum"]
@@ -382,3 +382,80 @@ def test_order_of_defaults_is_no_key_change(code):
 def test_unused_column_of_a_data_frame_is_no_key_change(column):
     code = f"import pandas\nT = pandas.DataFrame(dict(region=['eu'], other={column}))\n"
     assert list_changed_operators(f"{code}f = lambda r: T.at[r['a'], 'region']{KEY}", "1", "2") == []
+
+
+def test_order_of_a_dictionary_in_a_local_container_is_compared():
+    code = "T = dict.fromkeys(EDIT)\ndef f(r):\n x = {}\n x[0] = T\n return dict(zip(x[0], r['row']))" + MAP
+    assert list_changed_operators(code, "['id', 'n']", "['n', 'id']") == ["sum"]
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "stream = source.map('parse', lambda r: {'names': T}).key_by(lambda r: list(r['names'])[0])",
+        "stream = source.map('parse', lambda r: {**T, **r}).key_by(lambda r: next(iter(r)))",
+        "g = lambda **names: list(names)[0]\nf = lambda r: g(**T)" + KEY,
+        "f = lambda r: json.dumps({'names': T})" + KEY,
+        "f = lambda r: f'{T}'" + KEY,
+        "f = lambda r: '%s' % (T,)" + KEY,
+        "f = lambda r: T.copy().popitem()[0]" + KEY,
+        "def f(r):\n names = []\n names += T\n return names[0]" + KEY,
+        "def f(r):\n def g(): return T\n first, second = g()\n return first" + KEY,
+        "class C:\n def __init__(self, t): self.t = t\nc = C(T)\nf = lambda r: list([c][0].t)[0]" + KEY,
+        "def f(r, c):\n c.state = c.state or T\n yield {'id': list(c.state)[0]}" + PROCESS,
+    ],
+)
+def test_order_is_compared_however_a_dictionary_reaches_its_use(code):
+    code = "T = dict.fromkeys(EDIT)\n" + code
+    assert list_changed_operators(code, "'ab'", "'ba'") == ["sum"]
+    assert list_changed_operators(code, "'ab'", "'ab'") == []
+
+
+@pytest.mark.parametrize(
+    ("code", "old", "new"),
+    [
+        (
+            "T = dict.fromkeys(EDIT)\nf = lambda r: T[str(r['a'])] if r['a'] in T else T.get(int(r['b']))",
+            "'ab'",
+            "'ba'",
+        ),
+        ("T = dict.fromkeys(EDIT)\nsource.map('other', lambda r: str(T))\nf = lambda r: str(r['a'])", "'ab'", "'ba'"),
+        (
+            "class C:\n EDIT\nf = lambda r: str(C(r).g())",
+            "def g(self): return 1\n def h(self): return 2",
+            "def h(self): return 2\n def g(self): return 1",
+        ),
+    ],
+    ids=["lookups", "other-operator", "methods"],
+)
+def test_order_that_the_key_cannot_use_is_no_key_change(code, old, new):
+    assert list_changed_operators(code + KEY, old, new) == []
+
+
+@pytest.mark.parametrize(("field", "expected"), [("id", ["sum"]), ("size", [])])
+@pytest.mark.parametrize("decorator", ["@dataclasses.dataclass\n", ""], ids=["dataclass", "plain"])
+def test_method_that_sets_the_key_in_a_filter_is_compared(decorator, field, expected):
+    code = f"""{decorator}class Event:
+ id: int = 0
+ def assign(self, n): self.{field} = n
+ def accept(self, n): return self.assign(n) is None
+stream = source.filter('valid', lambda r: r.accept(EDIT)).key_by(lambda r: r.id)"""
+    assert list_changed_operators(code, "1", "2") == expected
+    assert list_changed_operators(code, "1", "1") == []
+
+
+def test_method_of_a_class_that_only_a_helper_module_names_is_compared():
+    def build_graph(number):
+        code = f"{HEADER}from helpers import parse\nstream = source.map('parse', parse)"
+        code += f".filter('valid', lambda r: r.accept({number}))\n"
+        code += "stream.key_by(lambda r: r.id).process('sum', print, state=int)"
+        helpers = b"class Event:\n def accept(self, n):\n  self.id = n\n  return True\ndef parse(r): return Event()"
+        with create_import_directory() as directory:
+            return build_job_graph(load_job(JobProgram("job.py", code, files={"helpers.py": helpers}), directory))
+
+    assert build_graph(1) == build_graph(1) != build_graph(2)
+
+
+def test_value_that_differs_at_each_load_is_a_key_change():
+    code = "LOAD_ID = os.urandom(16).hex()\n" + WINDOW.format("lambda w, s: {'id': s, 'load_id': LOAD_ID}")
+    assert list_changed_operators(code, "1", "1") == ["sum"]

@@ -82,7 +82,7 @@ def _load_job(task: LoadTask) -> SubmitRequest | str:
         included_paths=task.included_paths,
         excluded_names=task.excluded_names,
         submitted_files={} if task.previous else list_input_files(),
-        previous_graph=rebuild_previous_graph(task.previous) if task.previous else None,
+        previous_graph=rebuild_previous_graph(task.previous, graph) if task.previous else None,
     )
 
 

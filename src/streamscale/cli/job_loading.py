@@ -89,9 +89,11 @@ def list_input_files() -> SubmittedFiles:
     return files
 
 
-def rebuild_previous_graph(previous: StoredSubmission) -> JobGraph | None:
-    """Run the stored code, if it was submitted before graphs held each stateful operator's schema and key."""
-    if not previous.graph.list_undescribed_keys():
+def rebuild_previous_graph(previous: StoredSubmission, other_graph: JobGraph | None = None) -> JobGraph | None:
+    """Run the stored code, if its graph lacks a schema or a key description for the comparison with other_graph."""
+    ordered_names = {each.name for each in other_graph.operators if each.ordered_keys} if other_graph else set()
+    lacks_orders = any(each.name in ordered_names and not each.ordered_keys for each in previous.graph.operators)
+    if not (previous.graph.list_undescribed_keys() or lacks_orders):
         return None
     try:
         _require_shipped_modules(previous)

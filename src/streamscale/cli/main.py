@@ -8,6 +8,7 @@ import sys
 from collections.abc import Sequence
 
 from streamscale.errors import ClusterUnavailableError, InvalidInputError
+from streamscale.hash_seed import restart_with_hash_seed
 from streamscale.redaction import reveal_text
 
 # Each module has add_parser(subparsers), which sets the default `run`: (arguments) -> exit status or None.
@@ -42,6 +43,8 @@ COMMAND_MODULES = (
     "agent",
     "certificates",
 )
+# They describe a job's keys, which can depend on the order of a set.
+_DEPLOYMENT_COMMANDS = {"submit", "apply", "rollback"}
 
 
 def build_parser(command: str = "") -> argparse.ArgumentParser:
@@ -56,6 +59,8 @@ def build_parser(command: str = "") -> argparse.ArgumentParser:
 
 
 def main(argv: Sequence[str] | None = None) -> int:
+    if argv is None and not _DEPLOYMENT_COMMANDS.isdisjoint(sys.argv[1:2]):
+        restart_with_hash_seed()
     argv = sys.argv[1:] if argv is None else argv
     arguments = build_parser(*argv[:1]).parse_args(argv)
     if sys.stdout is (stream := sys.__stdout__) and stream and stream.write_through:

@@ -55,8 +55,9 @@ def run_rollback(arguments: argparse.Namespace) -> None:
     if not arguments.state:
         from streamscale.cli.job_loading import rebuild_previous_graph
 
-        request.current_graph = rebuild_previous_graph(client.get_submission(name, current.version))
-        request.target_graph = rebuild_previous_graph(client.get_submission(name, target.version))
+        current_code, target_code = (client.get_submission(name, each.version) for each in (current, target))
+        request.current_graph = rebuild_previous_graph(current_code, target_code.graph)
+        request.target_graph = rebuild_previous_graph(target_code, current_code.graph)
     preview = client.preview_rollback(name, request)
     if arguments.state and not arguments.skip_input_check:
         from streamscale.cli.job_loading import verify_input

@@ -112,7 +112,7 @@ def run_submit(arguments: argparse.Namespace) -> None:
         with redirect_stdout(sys.stderr):  # the file's own output must not corrupt --json
             name, submission, previous = load_submission(client, arguments, program)
             submitted_files = {} if previous else list_input_files()
-            previous_graph = rebuild_previous_graph(previous) if previous else None
+            previous_graph = rebuild_previous_graph(previous, submission.graph) if previous else None
         if arguments.wait and (names := submission.graph.list_unbounded_sources()):
             raise InvalidInputError(f"--wait needs a job that finishes, but source {names[0]!r} is not bounded")
         request = SubmitRequest(

@@ -72,6 +72,8 @@ class OperatorSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     drops_late_records: bool = False  # of a keyed operator, as every window does
     is_bounded: bool = False  # see Source.is_bounded
     table: str = ""  # of a lookup, and of the source of that table: the name of that source
+    # keys with the order of each mapping, if the code may depend on one. Empty in a graph that release 0.5 built.
+    ordered_keys: tuple[KeyDescription, ...] = ()
 
     @property
     def window_size_ms(self) -> int:

@@ -28,7 +28,7 @@ from streamscale.submission.field_paths import (
     select_paths,
 )
 from streamscale.submission.function_source import UNKNOWN, find_function_node, get_member, list_record_methods
-from streamscale.submission.value_digests import ValueDescriber, compute_digest
+from streamscale.submission.value_digests import Members, ValueDescriber, compute_digest
 
 # They return their argument or receiver, with the fields that keywords name replaced.
 COPY_FUNCTIONS = (dict, copy.copy, copy.deepcopy, dataclasses.replace, msgspec.structs.replace)
@@ -140,7 +140,7 @@ class ExpressionSlicer(ABC):
         """Settings are read by constant names, so the others do not matter. All of a lookup table does."""
         members = {field: get_member(value, field) for field in list_fields(paths)}
         # An unknown member can be a method or a computed value, unless it is an optional entry of a plain mapping.
-        is_plain = type(value) is dict or value is os.environ
+        is_plain = type(value) in (dict, Members) or value is os.environ
         is_computed = any(
             each is UNKNOWN and (not is_plain or hasattr(value, str(field))) for field, each in members.items()
         )
@@ -157,7 +157,7 @@ class ExpressionSlicer(ABC):
             case _ if self._is_record_method(node):
                 return self._describe_syntax(node)
             case _ if function is get_context:
-                return self._describe_members({"parameters": dict(get_context().parameters)}, paths)
+                return self._describe_members({"parameters": Members(get_context().parameters)}, paths)
             case ast.Attribute(receiver, "get"), [key, *defaults] if (
                 field := self._get_constant(key)
             ) is not EACH and not node.keywords:

@@ -11,8 +11,10 @@ import itertools
 import logging
 import operator
 import re
+import sys
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import cached_property, partial, reduce
 from types import FunctionType, MappingProxyType, MethodType, ModuleType
 from typing import NamedTuple
@@ -48,8 +50,15 @@ from streamscale.submission.function_source import (
     get_namespace,
     import_names,
     is_job_code,
+    list_job_classes,
 )
-from streamscale.submission.value_digests import ValueDescriber, compute_digest
+from streamscale.submission.mapping_order import (
+    can_use_unknown_order,
+    get_iterated_node,
+    is_unordered_call,
+    iterate_lookup_tables,
+)
+from streamscale.submission.value_digests import MappingOrders, ValueDescriber, compute_digest
 
 # They modify their receiver even where their result is used.
 _FIELD_METHODS = ("pop", "setdefault")
@@ -62,7 +71,6 @@ _KNOWN_METHODS = {
 # The results of these functions and methods share no mutable part with their arguments or receiver.
 _CONVERSION_FUNCTIONS = (str, bytes, int, float, bool, len, range, round, abs, hash, repr)
 _CONVERSION_METHODS = {*dir(str), "decode", "loads", "dumps", "tolist"}
-_UNORDERED_FUNCTIONS = (len, sorted, set, frozenset, any, all, bool, isinstance)
 _TABLE_TYPES = (dict, MappingProxyType, list, tuple)
 
 
@@ -81,12 +89,18 @@ class FunctionSlice(NamedTuple):
 class CodeAnalysis:
     """Caches the results for one loaded job."""
 
-    def __init__(self, setup_functions: Sequence[object] = (), includes_exceptions: bool = False) -> None:
+    def __init__(
+        self,
+        setup_functions: Sequence[object] = (),
+        orders: MappingOrders | None = None,
+        includes_exceptions: bool = False,
+    ) -> None:
+        self.orders = orders or MappingOrders()
         self.includes_exceptions = includes_exceptions  # if true, every statement matters, because it can raise
         self.setup_functions = setup_functions
-        self.is_predicate = False  # if true, a method whose result is used is taken not to modify its receiver
+        self.is_predicate = False  # if true, a method whose result is used modifies its receiver only if that is shown
         self._writes: dict[tuple[FunctionType, str, FieldPaths], Description] = {}
-        self.values = ValueDescriber(self._describe_function)
+        self.values = ValueDescriber(self._describe_function, self.orders)
         self._slices: dict[object, FunctionSlice] = {}
         self._active_functions: list[FunctionType] = []
         self._bindings: list[object] = []  # They keep the IDs in the keys of _slices unique.
@@ -94,7 +108,9 @@ class CodeAnalysis:
     @cached_property
     def exception_analysis(self) -> "CodeAnalysis":
         """The analysis of code whose exceptions a caller handles."""
-        return self if self.includes_exceptions else CodeAnalysis(self.setup_functions, includes_exceptions=True)
+        if self.includes_exceptions:
+            return self
+        return CodeAnalysis(self.setup_functions, self.orders, includes_exceptions=True)
 
     def describe_writes(self, function: object, name: str, value: object, paths: FieldPaths) -> Description:
         """Describe how function modifies paths of the global or enclosing variable name, which now holds value."""
@@ -112,8 +128,16 @@ class CodeAnalysis:
             self._writes[key] = None
             bindings = dict.fromkeys(inspect.signature(function, follow_wrapped=False).parameters, Argument())
             bindings[name] = Argument(observed_paths=paths)
-            self._writes[key] = _FunctionSlicer(self, node, namespace, bindings).describe_result(NOTHING)
+            slicer = _FunctionSlicer(self, node, namespace, bindings)
+            self._writes[key] = slicer.describe_result(NOTHING)
+            if self._writes[key] and function not in self._active_functions:
+                self._record_order_use(function, node, slicer)
         return self._writes[key]
+
+    def _record_order_use(self, function: FunctionType, node: FunctionNode, slicer: ExpressionSlicer) -> None:
+        is_generated = function.__globals__.get("__name__") in sys.stdlib_module_names  # as a dataclass's __repr__
+        if not (self.orders.can_be_used or is_generated):
+            self.orders.can_be_used = can_use_unknown_order(node, slicer.resolve_value)
 
     def modifies_arguments(self, function: object) -> bool:
         """Return whether function is the job's, and can modify a positional argument."""
@@ -129,7 +153,7 @@ class CodeAnalysis:
 
     def slice_modification(self, function: object, paths: FieldPaths) -> FunctionSlice:
         """Describe how function, a predicate, modifies paths of its only argument."""
-        analysis = CodeAnalysis(self.setup_functions)
+        analysis = CodeAnalysis(self.setup_functions, self.orders)
         analysis.is_predicate = True
         if not analysis.modifies_arguments(function):
             return FunctionSlice(None, (NOTHING,))
@@ -137,7 +161,7 @@ class CodeAnalysis:
         if not (result := analysis.slice_call(function, arguments, NOTHING)).description:
             return result
         # It does more than select records, so its methods can have side effects too.
-        return CodeAnalysis(self.setup_functions).slice_call(function, arguments, NOTHING)
+        return CodeAnalysis(self.setup_functions, self.orders).slice_call(function, arguments, NOTHING)
 
     def slice_call(self, function: object, arguments: Sequence[Argument], paths: FieldPaths) -> FunctionSlice:
         """Describe paths of the result of a call."""
@@ -202,6 +226,7 @@ class CodeAnalysis:
             slicer = _FunctionSlicer(self, node, get_namespace(function), bindings)
             description = slicer.describe_result(paths)
             self._active_functions.pop()
+            self._record_order_use(function, node, slicer)
             read_paths = tuple(slicer.read_paths.get(name, NOTHING) for name in bindings)
             self._slices[key] = FunctionSlice(description, read_paths)
             self._bindings.append(bindings)
@@ -214,7 +239,10 @@ class CodeAnalysis:
         if node := find_function_node(code):
             parameters = inspect.signature(function, follow_wrapped=False).parameters
             bindings = dict.fromkeys(parameters, Argument(observed_paths=WHOLE))
-            return defaults, _FunctionSlicer(self, node, namespace, bindings).describe_result(WHOLE)
+            slicer = _FunctionSlicer(self, node, namespace, bindings)
+            self._record_order_use(function, node, slicer)
+            return defaults, slicer.describe_result(WHOLE)
+        self.orders.can_be_used |= not code.co_name.startswith("__")  # A dataclass generates only such methods.
         return defaults, self.values.describe_value([code, *map(namespace.get, (*code.co_names, *code.co_freevars))])
 
 
@@ -235,7 +263,10 @@ class _FunctionSlicer(ExpressionSlicer):
         }
         super().__init__(namespace | known, {*self._binding_counts, *(bindings.keys() - known)}, analysis.values)
         self._iterated_nodes = {
-            _get_iterated_node(value) for each in self._nodes for value in self._list_iterables(each)
+            get_iterated_node(value) for each in self._nodes for value in self._list_iterables(each)
+        }
+        self._lookup_tables = {
+            table for each in self._nodes for table in iterate_lookup_tables(each, self.resolve_value)
         }
         self._analysis = analysis
         self._bindings = bindings
@@ -244,7 +275,7 @@ class _FunctionSlicer(ExpressionSlicer):
             if isinstance(target, ast.Name) and any(
                 getattr(each, "id", "") == target.id for each in self._iterated_nodes
             ):
-                self._iterated_nodes.add(_get_iterated_node(value))
+                self._iterated_nodes.add(get_iterated_node(value))
         self._aliases = [alias for each in self._nodes for alias in _iterate_aliases(each)]
         self._aliased_paths: dict[str, FieldPaths] = {}  # by name: the parts that are read through other variables
         self._definitions: dict[str, tuple[FieldPath, ast.expr]] = {}  # of the variables that are substituted
@@ -283,13 +314,19 @@ class _FunctionSlicer(ExpressionSlicer):
         return compute_digest(parts) if (parts := self._describe_body()) else None
 
     def describe_expression(self, node: ast.AST, paths: FieldPaths = WHOLE) -> Description:
-        """The order of a mapping matters only where it is iterated. Elsewhere it may be that of a set, which varies."""
+        """Unless MappingOrders.are_described, the order of a mapping matters only where it is shown to be iterated."""
         description = super().describe_expression(node, paths)
+        if paths == WHOLE and self._ignores_order(node) and isinstance(table := self.resolve_value(node), Mapping):
+            with suppress(Exception):  # Its own methods can raise anything.
+                return compute_digest(self._values.describe_entries(table))
         if description and node in self._iterated_nodes:
             counts = Counter(tuple(each) for each in self._list_possible_values(node) if isinstance(each, Mapping))
             if orders := sorted((self._values.describe_value(names), count) for names, count in counts.items()):
                 return compute_digest(description, orders)
         return description
+
+    def _ignores_order(self, node: ast.AST) -> bool:
+        return self._analysis.orders.are_described and node in self._lookup_tables
 
     def _list_possible_values(self, node: ast.AST) -> list[object]:
         """Return the value of node if it is known, or else all values of the table in which it is looked up."""
@@ -327,9 +364,7 @@ class _FunctionSlicer(ExpressionSlicer):
             case ast.Call() if getattr(node.func, "attr", None) != "update":
                 function = self.resolve_value(node.func)
                 is_analyzed = isinstance(function, FunctionType) and is_job_code(function)
-                keeps_ties = function is sorted and any(keyword.arg == "key" for keyword in node.keywords)
-                is_unordered = any(function is each for each in _UNORDERED_FUNCTIONS) and not keeps_ties
-                return [] if is_analyzed or is_unordered else node.args
+                return [] if is_analyzed or is_unordered_call(node, function) else node.args
         return []
 
     def _is_used_only_in_its_loop(self, target: ast.Name) -> bool:
@@ -515,6 +550,8 @@ class _FunctionSlicer(ExpressionSlicer):
             receiver, method = node.func.value, node.func.attr
             if self._is_record_method(node) and (is_discarded or not self._analysis.is_predicate):
                 return [self._describe_syntax(node)]
+            if self._analysis.is_predicate and function is UNKNOWN and self._has_modifying_method(method, paths):
+                return [self._describe_syntax(node)]
             if method == "update" or (method == "append" and list_fields(paths) == [EACH]):
                 addition = (
                     ast.Call(ast.Name("dict"), node.args, node.keywords) if method == "update" else ast.List(node.args)
@@ -547,6 +584,17 @@ class _FunctionSlicer(ExpressionSlicer):
         )
         return [self._describe_syntax(node)] if is_discarded and not is_container_method else []
 
+    def _has_modifying_method(self, name: str, paths: FieldPaths) -> bool:
+        """Return whether a class of the job has a method of that name that modifies paths of its receiver."""
+        if name in _KNOWN_METHODS and name not in self._record_methods:
+            return False
+        for method in (vars(each).get(name) for each in list_job_classes(self._namespace)):
+            if isinstance(method, FunctionType) and is_job_code(method):
+                arguments = [Argument(observed_paths=paths), *[Argument()] * (method.__code__.co_argcount - 1)]
+                if self._analysis.slice_call(method, arguments, NOTHING).description:
+                    return True
+        return False
+
     def _describe_function_call(
         self, node: ast.Call, paths: FieldPaths, observed: Sequence[FieldPaths] = ()
     ) -> Description:
@@ -557,7 +605,7 @@ class _FunctionSlicer(ExpressionSlicer):
         arguments = [
             Argument(
                 keyword,
-                self.resolve_value(value),
+                UNKNOWN if self._ignores_order(value) else self.resolve_value(value),
                 observed[index] if observed else NOTHING,
                 self._list_possible_values(value),
             )
@@ -670,13 +718,6 @@ def _iterate_assignments(node: ast.AST) -> Iterator[tuple[ast.expr, FieldPath, a
             yield target, (), value
         case ast.For(target, value):
             yield target, (EACH,), value
-
-
-def _get_iterated_node(node: ast.expr) -> ast.expr:
-    match node:
-        case ast.Call(ast.Attribute(mapping, "items" | "keys" | "values")):
-            return mapping
-    return node
 
 
 def _get_bound_name(node: ast.AST) -> str | None:

@@ -90,6 +90,21 @@ def list_record_methods(namespace: Mapping[str, object]) -> set[str]:
     }
 
 
+def list_job_classes(namespace: Mapping[str, object]) -> list[type]:
+    """Return the job's classes in namespace, and in the job's modules that it refers to, directly or not."""
+    classes, namespaces = dict[type, None](), [namespace]
+    for names in namespaces:
+        for value in list(names.values()):
+            if not (isinstance(value, type | ModuleType | FunctionType) and is_job_code(value)):
+                continue
+            if isinstance(value, type):
+                classes |= dict.fromkeys(filter(is_job_code, value.__mro__))
+            module = value if isinstance(value, ModuleType) else sys.modules.get(value.__module__)
+            if module and not any(vars(module) is each for each in namespaces):
+                namespaces.append(vars(module))
+    return list(classes)
+
+
 @lru_cache(maxsize=4)
 def _list_installation_directories(search_path: tuple[str, ...]) -> tuple[str, ...]:
     """Packages can also be installed elsewhere on the search path, as by `pip install --target`."""

@@ -22,7 +22,7 @@ from streamscale.graph.spec import JobGraph, KeyDescription, OperatorKind
 from streamscale.submission.expression_slices import Access, describe_each
 from streamscale.submission.field_paths import EACH, NOTHING, WHOLE, FieldPaths, prefix_paths, select_paths
 from streamscale.submission.function_slices import Argument, CodeAnalysis
-from streamscale.submission.value_digests import compute_digest
+from streamscale.submission.value_digests import MappingOrders, compute_digest
 
 _RECURSION_LIMIT = 10_000  # Each operator of a chain and each level of an expression takes several frames.
 _INPUT_VALUE = "the input's value"
@@ -36,9 +36,9 @@ _Keys = set[tuple[str, str, str]]  # source, selector and origin
 
 
 class KeyDescriber:
-    def __init__(self, vertices: Iterable[Vertex] = ()) -> None:
+    def __init__(self, vertices: Iterable[Vertex], orders: MappingOrders) -> None:
         self._vertices = {vertex.spec.name: vertex for vertex in vertices}
-        self._analysis = CodeAnalysis([vertex.setup for vertex in self._vertices.values()])
+        self._analysis = CodeAnalysis([vertex.setup for vertex in self._vertices.values()], orders)
         self._get_origins = cache(self._describe_fields)
         self._keys: dict[str, _Keys] = {}  # of each operator's output
 
@@ -151,24 +151,24 @@ class KeyDescriber:
         ]
 
 
-def describe_operator_keys(vertices: Sequence[Vertex]) -> dict[str, tuple[KeyDescription, ...]]:
+def describe_operator_keys(vertices: Sequence[Vertex], orders: MappingOrders) -> dict[str, tuple[KeyDescription, ...]]:
     """Return the keys of each stateful operator. They are empty, which counts as changed, if their analysis fails."""
     limit = sys.getrecursionlimit()
     sys.setrecursionlimit(max(limit, _RECURSION_LIMIT))
     try:
-        describer, keys = KeyDescriber(vertices), {}
+        describer, keys = KeyDescriber(vertices, orders), {}
         for name in (each.spec.name for each in vertices if each.spec.is_stateful):
             try:
                 keys[name] = describer.describe_keys(name)
             except Exception:  # The job's objects can raise anything, or be nested beyond _RECURSION_LIMIT.
-                describer, keys[name] = KeyDescriber(vertices), ()  # The old caches have incomplete entries.
+                describer, keys[name] = KeyDescriber(vertices, orders), ()  # The old caches have incomplete entries.
         return keys
     finally:
         sys.setrecursionlimit(limit)
 
 
 def describe_key(selector: object) -> str:
-    return KeyDescriber().describe_selector(selector)[0]
+    return KeyDescriber((), MappingOrders()).describe_selector(selector)[0]
 
 
 def _get_kind(vertex: Vertex) -> OperatorKind:
@@ -199,6 +199,13 @@ def _describe_expression(*parts: object) -> str:
 
 def build_job_graph(job: Job) -> JobGraph:
     """Return the job's topology with the descriptions of its keys."""
-    graph, keys = job.build_topology(), describe_operator_keys(job.vertices)
-    operators = (structs.replace(spec, keys=keys.get(spec.name, ())) for spec in graph.operators)
+    graph, keys = job.build_topology(), describe_operator_keys(job.vertices, orders := MappingOrders())
+    ordered_keys = {}
+    if orders.has_mapping and orders.can_be_used:
+        described = describe_operator_keys(job.vertices, MappingOrders(are_described=True))
+        ordered_keys = {name: each for name, each in described.items() if each != keys[name]}
+    operators = (
+        structs.replace(spec, keys=keys.get(spec.name, ()), ordered_keys=ordered_keys.get(spec.name, ()))
+        for spec in graph.operators
+    )
     return JobGraph(tuple(operators), job.key_group_count)

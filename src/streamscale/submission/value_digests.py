@@ -1,9 +1,11 @@
 """Describes the constants, tables, classes and objects that a job's function refers to, the same in every process."""
 
 import hashlib
+import os
 import re
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 from enum import Enum
 from functools import cached_property, partial
 from struct import Struct
@@ -34,10 +36,24 @@ def compute_digest(*parts: object) -> str:
     return hashlib.sha256(repr(parts).encode()).hexdigest()[:12]
 
 
+class Members(dict[str, object]):
+    """Attributes, arguments or settings by name, whose order never matters."""
+
+
+@dataclass
+class MappingOrders:
+    """All analyses of one job share it."""
+
+    are_described: bool = False  # if true, a mapping's digest includes its order, except where it is only looked up
+    has_mapping: bool = False  # whether one with several entries has been described
+    can_be_used: bool = False  # whether analyzed code can depend on the order of a mapping that it does not name
+
+
 class ValueDescriber:
     """An object of a library is only named, so its upgrade changes nothing."""
 
-    def __init__(self, describe_function: Callable[[FunctionType], object]) -> None:
+    def __init__(self, describe_function: Callable[[FunctionType], object], orders: MappingOrders) -> None:
+        self._orders = orders
         self._describe_function = describe_function
         self._digests: dict[int, tuple[object, str]] = {}  # by ID, which stays unique while the value is held
 
@@ -55,12 +71,18 @@ class ValueDescriber:
             self._digests[id(value)] = (value, compute_digest(parts))
         return self._digests[id(value)][1]
 
+    def describe_entries(self, value: Mapping[object, object]) -> tuple[object, ...]:
+        """Describe value without its own order."""
+        describe = self.describe_value
+        rows = sorted((describe(key), describe(item)) for key, item in value.items())
+        return rows, describe(value.default_factory if isinstance(value, defaultdict) else None)
+
     def _describe_parts(self, value: object) -> object:
         describe = self.describe_value
         match value:
             case Enum():
                 methods = [
-                    {name: each for name, each in vars(base).items() if isinstance(each, _METHOD_TYPES)}
+                    Members({name: each for name, each in vars(base).items() if isinstance(each, _METHOD_TYPES)})
                     for base in filter(is_job_code, type(value).__mro__)
                 ]
                 return value.name, describe(value.value), describe(methods)
@@ -80,10 +102,12 @@ class ValueDescriber:
             case set() | frozenset():
                 return sorted(map(describe, value))
             case Mapping():
-                rows = sorted((describe(key), describe(item)) for key, item in value.items())
-                return rows, describe(value.default_factory if isinstance(value, defaultdict) else None)
+                entries = self.describe_entries(value)
+                has_order = len(value) > 1 and not (isinstance(value, Members) or value is os.environ)
+                self._orders.has_mapping |= has_order
+                return (entries, list(map(describe, value))) if has_order and self._orders.are_described else entries
             case partial():
-                return describe((value.func, value.args, value.keywords))
+                return describe((value.func, value.args, Members(value.keywords)))
             case MethodType() | BuiltinMethodType():
                 return describe((getattr(value, "__func__", value.__name__), value.__self__))
             case property():
@@ -98,7 +122,7 @@ class ValueDescriber:
         describe, module = self.describe_value, str(type(value).__module__).partition(".")[0]
         if isinstance(value, type | ModuleType) and is_job_code(value):
             members = {name: each for name, each in vars(value).items() if callable(each) or not name.endswith("_")}
-            return describe([members, *(getattr(value, name, None) for name in _DECLARATION_ATTRIBUTES)])
+            return describe([Members(members), *(getattr(value, name, None) for name in _DECLARATION_ATTRIBUTES)])
         if get_origin(value):
             return describe((get_origin(value), get_args(value)))
         if module in ("functools", "builtins") and (
@@ -110,7 +134,7 @@ class ValueDescriber:
             return str(getattr(value, "__module__", "")).partition(".")[0], value.__name__
         if is_job_code(type(value)) or module in _NAMESPACE_MODULES:
             names = [*getattr(value, "__dict__", ()), *getattr(type(value), "__slots__", ())]
-            return describe((type(value), {name: get_member(value, name) for name in names}))
+            return describe((type(value), Members({name: get_member(value, name) for name in names})))
         if module in _VALUE_MODULES and " at 0x" not in (text := repr(value)):
             return describe(text)
         return type(value).__name__, getattr(value, "__name__", None) if callable(value) else None

@@ -11,6 +11,7 @@ from contextlib import suppress
 import psutil
 
 from streamscale.cluster.agent import fork_server
+from streamscale.hash_seed import HASH_SEED_ENVIRONMENT
 
 # A worker has one slot, so libraries must not start a thread for each core of the machine.
 _WORKER_ENVIRONMENT = {
@@ -21,8 +22,7 @@ _WORKER_ENVIRONMENT = {
     "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
     "MALLOC_ARENA_MAX": "1",
-    # hash() and the order of a set must not depend on the node that runs a job's function, or on its restarts.
-    "PYTHONHASHSEED": "1",
+    **HASH_SEED_ENVIRONMENT,
 }
 
 

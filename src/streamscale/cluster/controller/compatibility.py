@@ -125,6 +125,12 @@ def find_data_losses(old: JobGraph, new: JobGraph) -> Iterator[DataLoss]:
             yield DataLoss("removal", name, name, f"{subject} no longer publishes to an external system")
         elif before.is_stateful and (key_change := _describe_key_change(before.keys, after.keys)):
             yield DataLoss("key", name, name, f"the key of {subject} {key_change}")
+        elif (
+            before.ordered_keys and after.ordered_keys and _describe_key_change(before.ordered_keys, after.ordered_keys)
+        ):
+            yield DataLoss(
+                "key", name, name, f"the key of {subject} may depend on a dictionary whose order has changed"
+            )
         if after and after.kind == before.kind:
             yield from (DataLoss("type", name, *change) for change in find_state_changes(before, after))
         if after and after.holds_records and (moved_names := _find_moved_operators(old, new, name)):

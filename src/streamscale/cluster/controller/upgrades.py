@@ -415,6 +415,8 @@ def _complete_graph(code: Code, rebuilt: JobGraph | None) -> Code:
             state_schema=each.state_schema or other.state_schema,
             state_defaults=each.state_defaults or other.state_defaults,
             keys=each.keys or other.keys,
+            # Rebuilt with other files or another environment, they would differ from those of any later code.
+            ordered_keys=each.ordered_keys or (other.ordered_keys if each.keys in ((), other.keys) else ()),
             holds_records=each.holds_records or other.holds_records,
         )
         for each in code.graph.operators
