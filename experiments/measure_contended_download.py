@@ -12,15 +12,18 @@ import numpy as np
 from streamscale.engine.state import background as background_module
 from streamscale.engine.state import core_pacer
 from streamscale.engine.state.background import BackgroundIo
+from streamscale.protocol.download_limit import DownloadLimit
 from streamscale.scenario.synthetic.costs import consume_cpu
 
 PART_COUNT, PART_BYTES, PART_CPU_S, TUNNEL_CPU_S = 400, 1_000_000, 0.004, 0.01
 EPOCH_S, UTILIZATION = 0.1, 0.55
 
 
-def run_worker(thread_count, spacing_ratio):
+def run_worker(thread_count, spacing_ratio, allows_lag=False):
     background_module.SPACING_RATIO = spacing_ratio
     background = BackgroundIo(SimpleNamespace(read_thread_count=thread_count), lambda: None)
+    background.start_prefetch(PART_COUNT * PART_BYTES, max_added_lag_s=2.0)
+    background.download_limit = DownloadLimit(allows_lag=allows_lag)
     with tempfile.TemporaryFile() as file, ProcessPoolExecutor(1) as tunnel:
         with core_pacer.idle_signal:
             tunnel.submit(int).result()
@@ -41,14 +44,14 @@ def run_worker(thread_count, spacing_ratio):
             delays_s.append(time.monotonic() - due_s - UTILIZATION * EPOCH_S)
         background.close()
     print(
-        f"{thread_count=} {spacing_ratio=} duration_s={time.monotonic() - start_s:.1f} "
+        f"{thread_count=} {spacing_ratio=} {allows_lag=} duration_s={time.monotonic() - start_s:.1f} "
         f"mean_delay_s={np.mean(delays_s):.3f} max_delay_s={max(delays_s):.3f}"
     )
 
 
 if __name__ == "__main__":
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
-    for arguments in (1, 0), (16, 0), (16, 1), (16, 2), (16, 3):
+    for arguments in (1, 0), (16, 0), (16, 1), (16, 2), (16, 3), (16, 1, True):
         workers = [multiprocessing.Process(target=run_worker, args=arguments) for _ in range(2)]
         for worker in workers:
             worker.start()

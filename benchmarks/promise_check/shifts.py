@@ -24,6 +24,7 @@ RANDOM_PLAN_PROBABILITY = 0.9
 # Of each key group in one shift. Each shift draws one of each, so that some loans are long and some are repeated.
 LOAN_PROBABILITIES, RETURN_PROBABILITIES = (0, 0.02, 0.1, 0.3), (0, 0, 0.1, 0.5, 1)
 FILL_PROBABILITY = 0.6  # that an added subtask borrows a key group that it will own
+FILLED_PROBABILITY = 0.25  # that a shift is its last with such loans
 
 
 def draw_holders(loans, generator):
@@ -32,6 +33,7 @@ def draw_holders(loans, generator):
     starts_loan = ~is_lent & (draws < generator.choice(LOAN_PROBABILITIES)) & (borrowers != loans.excluded_borrowers)
     starts_loan &= ~loans.is_empty[borrowers]
     fills = loans.select_fill_candidates() & loans.is_filling & (draws < FILL_PROBABILITY)
+    loans.is_filled |= generator.random(loans.worker_count) < FILLED_PROBABILITY
     ends_loan = is_lent & (draws < generator.choice(RETURN_PROBABILITIES))
     return np.select([fills, starts_loan, ends_loan], [loans.next_owners, borrowers, loans.owners], loans.holders)
 

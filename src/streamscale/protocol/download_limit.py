@@ -15,3 +15,4 @@ class DownloadLimit(msgspec.Struct, frozen=True, array_like=True):
     request_rate: float = math.inf  # per second
     # A repeated read lengthens the queue of a slow host, so only a restore that has delayed no checkpoint may.
     allows_hedging: bool = True
+    allows_lag: bool = True  # False while the job is late: see CorePacer

@@ -54,6 +54,16 @@ def test_prefetch_uses_the_allowed_delay_and_little_more(latency_s, delay_per_re
     assert delays_s[40:].mean() > MAX_ADDED_DELAY_S / 2
 
 
+def test_prefetching_workers_learn_when_the_job_is_late():
+    loop = Loop()
+    loop.limit = loop.pacer.start_prefetch(SLOTS)
+    loop.run_checkpoints(20, lambda _: 0.02)
+    for is_late in (True, False):
+        loop.pacer.is_job_late = is_late
+        loop.run_checkpoints(CHECKPOINT_INTERVAL_S, lambda _: 0.02)
+        assert loop.limit.allows_lag != is_late
+
+
 def test_limit_falls_within_seconds_when_a_host_becomes_slow():
     loop = Loop()
     loop.limit = loop.pacer.start_prefetch(SLOTS)

@@ -1,9 +1,11 @@
 import math
 
 import numpy as np
+import pytest
 
 from streamscale.cluster.coordinator.rescaling.loans import MAX_RETURN_BYTES, RescaleLoans
-from streamscale.cluster.coordinator.shifting.balance import GroupLoans
+from streamscale.cluster.coordinator.shifting.balance import GroupBalancer, GroupCosts, GroupLoans, WorkerLimits
+from streamscale.cluster.coordinator.shifting.costs import UNMEASURED_COST_FACTOR
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.shifts import get_owning_workers
 from streamscale.protocol.worker import LoanDownloads
@@ -63,10 +65,56 @@ def test_empty_subtask_borrows_ahead_of_its_download_and_keeps_its_loans():
         assert rescale.limit_borrowers("count", np.zeros(3))[2] == 0
         assert rescale.get_prefetch_epoch() == math.inf
         rescale.handle_report(SLOTS[2], LoanDownloads(1, epoch, {"count": 0}), 0.0)
+    loans.is_filled[2] = True
     rescale.finish_filling_if_due(0.0)
     assert (rescale.get_prefetch_epoch(), rescale.kept_bytes) == (13, 8 * KEY_GROUP_BYTES)
     assert rescale.get_kept_loans()["count"].apply_to(loans.owners)[::8].tolist() == [0, 2, 1]
     assert apply_shift(loans, rescale, 20, {8: 0}) == 0
+
+
+def plan_fill(loans, added_cost=2.1, is_measured=True, free_bytes=math.inf):
+    """Return the loans to the third worker. A cost is a worker's load if it had all records."""
+    costs = np.array([1.3, 1.3, added_cost])
+    worst_costs = costs * [1, 1, 1 if is_measured else UNMEASURED_COST_FACTOR]
+    limits = WorkerLimits(costs * loans.shares, worst_costs * loans.shares, np.ones(3), np.array([0, 0, free_bytes]))
+    holders = GroupBalancer(loans, GroupCosts(costs, worst_costs, 0.0, 0.0), limits).plan_holders()
+    return dict.fromkeys(np.flatnonzero((holders == 2) & (loans.holders != 2)).tolist(), 2)
+
+
+def start_scale_up():
+    return start_rescale(build_assignment([0, 0, 0, 1, 1, 1]), build_assignment([0, 0, 2, 1, 1, 2]))
+
+
+def test_empty_subtask_borrows_from_all_owners_alike():
+    loans, rescale = start_scale_up()
+    for epoch in range(10, 14):
+        assert not loans.is_filled[2]
+        moves = plan_fill(loans, free_bytes=4 * KEY_GROUP_BYTES)
+        assert sorted(loans.owners[list(moves)]) == [0, 0, 1, 1]
+        apply_shift(loans, rescale, epoch, moves)
+    assert loans.is_filled[2]
+
+
+@pytest.mark.parametrize(("added_cost", "key_group_count"), [(2.1, 16), (4.0, 9)])
+def test_empty_subtask_borrows_half_of_its_share_until_its_cost_is_measured(added_cost, key_group_count):
+    loans, rescale = start_scale_up()
+    assert apply_shift(loans, rescale, 10, plan_fill(loans, is_measured=False)) == 8
+    assert not plan_fill(loans, is_measured=False) and not loans.is_filled[2]
+    apply_shift(loans, rescale, 11, plan_fill(loans, added_cost))
+    assert np.count_nonzero(loans.holders == 2) == key_group_count and loans.is_filled[2]
+
+
+def test_key_group_that_returns_from_another_borrower_does_not_prolong_the_filling():
+    loans, rescale = start_scale_up()
+    apply_shift(loans, rescale, 9, {16: 1})
+    assert apply_shift(loans, rescale, 10, plan_fill(loans)) == 15
+    rescale.finish_filling_if_due(0.0)
+    apply_shift(loans, rescale, 11, {16: 0})
+    assert 16 not in plan_fill(loans)
+    assert apply_shift(loans, rescale, 12) == 0 and rescale.is_filling
+    rescale.handle_report(SLOTS[2], LoanDownloads(1, 12, {"count": 0}), 0.0)
+    rescale.finish_filling_if_due(0.0)
+    assert (rescale.get_prefetch_epoch(), rescale.kept_bytes) == (10, 15 * KEY_GROUP_BYTES)
 
 
 def test_prefetch_takes_over_from_a_download_that_makes_no_progress():

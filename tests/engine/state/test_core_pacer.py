@@ -20,7 +20,7 @@ def list_timeouts(tmp_path, monkeypatch):
     monkeypatch.setattr(core_pacer, "time", SimpleNamespace(monotonic=lambda: clock.time_s))
     monkeypatch.setattr(core_pacer, "idle_signal", signal := IdleSignal())
 
-    def list_timeouts(part_count, max_added_lag_s, wait_fraction=0.1, has_idle_time=True):
+    def list_timeouts(part_count, max_added_lag_s, wait_fraction=0.1, has_idle_time=True, allows_lag=True):
         path.write_text(f"1 {10**12} 1\n")
         pacer, timeouts_s = CorePacer(part_count * PART_BYTES, max_added_lag_s), []
         for index in range(part_count):
@@ -29,7 +29,7 @@ def list_timeouts(tmp_path, monkeypatch):
                 with signal:
                     pass
             path.write_text(f"1 {10**12 + wait_fraction * clock.time_s * 1e9:.0f} 1\n")
-            timeouts_s.append(pacer.compute_timeout_s(PART_BYTES, PART_CPU_S))
+            timeouts_s.append(pacer.compute_timeout_s(PART_BYTES, PART_CPU_S, allows_lag))
         return timeouts_s
 
     return list_timeouts
@@ -49,6 +49,12 @@ def test_allowed_lag_is_used_at_the_end_of_the_download(list_timeouts):
 
 def test_allowed_lag_grows_while_the_compute_thread_is_saturated(list_timeouts):
     assert 20 < list_timeouts(300, 1.0, has_idle_time=False).count(MIN_RATE_TIMEOUT_S) < 40
+
+
+def test_download_of_a_late_job_adds_lag_only_to_a_saturated_worker(list_timeouts):
+    assert set(list_timeouts(50, 2.0, allows_lag=False)) == {MIN_RATE_TIMEOUT_S}
+    timeouts_s = list_timeouts(50, 2.0, has_idle_time=False, allows_lag=False)
+    assert timeouts_s == [MIN_RATE_TIMEOUT_S] * 10 + [BURST_TIMEOUT_S] * 40
 
 
 def test_download_is_not_paced_without_schedstat(tmp_path, monkeypatch):

@@ -443,7 +443,7 @@ class JobMachine:
         context.measurements.record_checkpoint(now_s)
         target_s = context.record.settings.freshness_target_s
         context.pacer.catch_up.record_commit(context.freshness.covered_until_s, draft.cut_time_s, now_s, target_s)
-        self._checkpointed_at_s = now_s
+        self._checkpointed_at_s, context.download_pacer.is_job_late = now_s, self.is_lagging(now_s)
         if trace := self._trace:
             if line := trace.record_commit(context.pacer.is_backlogged or self.is_lagging(now_s), now_s):
                 context.log_message(line)

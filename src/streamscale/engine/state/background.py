@@ -162,7 +162,8 @@ class BackgroundIo:
             ratio = min(_MAX_BACKOFF_RATIO, _BACKOFF_GAIN * self._get_disk_wait_fraction())
             self._closed.wait(min(_MAX_BACKOFF_S, ratio * disk_time_s))
             if download_cpu_s is not None and not (self._closed.is_set() or self._is_download_urgent()):
-                if timeout_s := self._core_pacer.compute_timeout_s(size_bytes, download_cpu_s):
+                allows_lag = self.download_limit.allows_lag
+                if timeout_s := self._core_pacer.compute_timeout_s(size_bytes, download_cpu_s, allows_lag):
                     self._closed.wait(self._released_at_s + SPACING_RATIO * download_cpu_s - time.monotonic())
                     idle_signal.wait_until_idle(timeout_s)
                 self._released_at_s = time.monotonic()

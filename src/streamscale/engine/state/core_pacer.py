@@ -13,6 +13,8 @@ MIN_BYTES_PER_S = 4e6
 _IGNORED_WAIT_FRACTION = 0.02
 # Waiting gains nothing if no idle time comes, so each such period without any adds the allowed lag once more.
 _LAG_GROWTH_PERIOD_S = 10.0
+# A shift relieves a worker sooner, so one that has had no idle time for this long will not get any.
+_SATURATION_S = 5.0
 
 
 class IdleSignal:
@@ -46,6 +48,7 @@ class CorePacer:
 
     A download that has made the compute thread wait for a core continues when that thread is idle. Only its last
     max_added_lag_s of CPU time do not wait: earlier, the records would take the same idle time to catch up.
+    In a late job they wait too, unless the thread is saturated.
     """
 
     def __init__(self, remaining_bytes: int = 0, max_added_lag_s: float = 0.0) -> None:
@@ -54,7 +57,7 @@ class CorePacer:
         self._copied_bytes, self._copy_cpu_s = 0, 0.0
         self._started_at_s, self._initial_wait_s = time.monotonic(), self._read_wait_s()
 
-    def compute_timeout_s(self, size_bytes: int, copy_cpu_s: float) -> float:
+    def compute_timeout_s(self, size_bytes: int, copy_cpu_s: float, allows_lag: bool = True) -> float:
         """Return how long to wait for idle_signal after a part of size_bytes, for which its thread used copy_cpu_s."""
         self._remaining_bytes -= size_bytes
         self._copied_bytes += size_bytes
@@ -62,8 +65,10 @@ class CorePacer:
         elapsed_s = time.monotonic() - self._started_at_s
         if self._read_wait_s() - self._initial_wait_s <= _IGNORED_WAIT_FRACTION * elapsed_s:
             return 0.0
-        timeout_s = size_bytes / MIN_BYTES_PER_S
-        allowed_s = self._max_added_lag_s * (1 + min(elapsed_s, idle_signal.get_busy_s()) / _LAG_GROWTH_PERIOD_S)
+        timeout_s, busy_s = size_bytes / MIN_BYTES_PER_S, idle_signal.get_busy_s()
+        if not allows_lag and busy_s < _SATURATION_S:
+            return timeout_s
+        allowed_s = self._max_added_lag_s * (1 + min(elapsed_s, busy_s) / _LAG_GROWTH_PERIOD_S)
         if max(0, self._remaining_bytes) * self._copy_cpu_s < allowed_s * self._copied_bytes:
             return min(timeout_s, copy_cpu_s / MAX_TRANSFER_FRACTION)
         return timeout_s

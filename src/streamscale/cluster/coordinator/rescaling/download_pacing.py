@@ -34,6 +34,7 @@ class DownloadPacer:
 
     def __init__(self, workers: WorkerSet) -> None:
         self.is_congested = False  # the latest checkpoint's uploads were delayed
+        self.is_job_late = False  # as of the latest commit
         self._workers = workers
         self._restoring_slots: set[Slot] = set()
         self._prefetching_slots: set[Slot] = set()
@@ -98,7 +99,8 @@ class DownloadPacer:
             return
         limit, previous = self._build_limit(), self._announced
         ratios = limit.concurrency / previous.concurrency, limit.request_rate / previous.request_rate
-        if not all(1 / _MIN_ANNOUNCED_RATIO < ratio < _MIN_ANNOUNCED_RATIO for ratio in ratios):
+        is_similar = all(1 / _MIN_ANNOUNCED_RATIO < ratio < _MIN_ANNOUNCED_RATIO for ratio in ratios)
+        if not is_similar or (self._prefetching_slots and limit.allows_lag != previous.allows_lag):
             recipients, self._announced = group_by_node(self._restoring_slots | self._prefetching_slots), limit
             self._workers.broadcast_command(recipients, LimitDownloads(attempt, limit))
 
@@ -121,4 +123,5 @@ class DownloadPacer:
             self._disturbed_until_s = now_s + DRAIN_TIMEOUT_S
 
     def _build_limit(self) -> DownloadLimit:
-        return DownloadLimit(self._concurrency, MAX_REQUEST_RATE / max(1, self._download_count), self._allows_hedging)
+        request_rate = MAX_REQUEST_RATE / max(1, self._download_count)
+        return DownloadLimit(self._concurrency, request_rate, self._allows_hedging, not self.is_job_late)

@@ -63,7 +63,7 @@ class RescaleLoans:
         for group, each in loans.items():
             each.next_owners, each.is_filling = map_owning_workers(target, group, current), bool(each.is_empty.any())
             if group in self._loans:
-                each.fill_counts[:] = 0
+                each.is_filled = ~each.is_empty
                 each.excluded_borrowers, remaining = each.next_owners, set(target.placement[group])
                 self._is_leaving[group] = np.array([slot not in remaining for slot in self._workers[group]])
         self.is_filling = any(each.is_filling for each in self._loans.values())
@@ -129,18 +129,21 @@ class RescaleLoans:
         if (is_moved & ((holders == loans.next_owners) | (loans.holders == loans.next_owners))).any():
             self._prefetch_epoch = max(self._prefetch_epoch, epoch)
         is_lent = is_moved & loans.is_empty[holders]
-        loans.fill_counts[is_lent] += 1
         for worker in np.unique(holders[is_lent]).tolist():
             size_bytes = int(loans.state_bytes[is_lent & (holders == worker)].sum())
             self._downloads[group, worker].unreported_loans.append((epoch, size_bytes))
             self._progress_at_s = now_s
 
     def finish_filling_if_due(self, now_s: float) -> None:
+        """The loans stop once each subtask is filled. Shifts would otherwise keep returning and offering a few more."""
         if not self.is_filling:
             return
+        is_filled = all(each.is_filled.all() for each in self._loans.values())
+        for loans in self._loans.values() if is_filled else ():
+            loans.is_filling = False
         timeout_s = _DOWNLOAD_TIMEOUT_S
         if all(download.is_complete() for download in self._downloads.values()):
-            timeout_s = _LOAN_TIMEOUT_S * any(each.select_fill_candidates().any() for each in self._loans.values())
+            timeout_s = 0 if is_filled else _LOAN_TIMEOUT_S
         if now_s < self._progress_at_s + timeout_s:
             return
         self.is_filling = False
@@ -158,7 +161,7 @@ class RescaleLoans:
         """A borrower that leaves hands the other key groups over to their next owners."""
         loans = self._loans[group]
         is_prefetched = (loans.holders == loans.next_owners) & ~self._kept[group]
-        is_prefetched &= ~(loans.is_empty[loans.holders] & loans.is_filling)
+        is_prefetched &= ~(loans.is_empty[loans.holders] & self.is_filling)
         is_left_behind = self._is_leaving[group][loans.holders] & (loans.next_owners == loans.owners)
         is_due: KeyGroupMask = (loans.holders != loans.owners) & (is_prefetched | is_left_behind)
         return is_due

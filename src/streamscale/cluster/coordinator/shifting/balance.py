@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from streamscale.cluster.coordinator.shifting.costs import Floats
+from streamscale.cluster.coordinator.shifting.costs import UNMEASURED_COST_FACTOR, Floats
 from streamscale.graph.assignment import KeyGroupMask, Slot
 from streamscale.graph.shifts import NO_WORKER, Holders, index_workers
 
@@ -31,8 +31,6 @@ _MIN_KEPT_FRACTION = 0.2
 _MAX_PARTNER_COUNT = 4  # of one worker in one shift
 # In load. A former borrower has a connection to the lender, and many of its values.
 _FORMER_BORROWER_BONUS = 0.15
-# An added subtask that keeps returning a key group must not delay its rescale for good. It prefetches that one.
-_MAX_FILL_COUNT = 3
 
 
 class GroupLoans:
@@ -50,7 +48,7 @@ class GroupLoans:
         self.excluded_borrowers = owners
         # During a rescale: the owners after its switch, and whether the empty ones among them borrow their key groups.
         self.next_owners, self.is_filling = owners, False
-        self.fill_counts = np.zeros(len(owners), np.uint8)  # how often an empty next owner has borrowed each
+        self.is_filled = np.zeros(worker_count, bool)  # a shift has lent it all that it could take of those
         self._order = owners.argsort(kind="stable")
         self._bounds = owners[self._order].searchsorted(np.arange(worker_count + 1))
         self.is_empty = np.diff(self._bounds) == 0  # by worker: it owns nothing, so it must borrow its whole share
@@ -73,7 +71,7 @@ class GroupLoans:
 
     def select_fill_candidates(self) -> KeyGroupMask:
         """Return the key groups that their owner holds, and that an empty worker will own."""
-        is_available: KeyGroupMask = (self.holders == self.owners) & (self.fill_counts < _MAX_FILL_COUNT)
+        is_available: KeyGroupMask = self.holders == self.owners
         return is_available & np.isin(self.next_owners, np.flatnonzero(self.is_empty))
 
 
@@ -107,6 +105,15 @@ def compute_level(loans: GroupLoans, group_loads: Floats, worker_loads: Floats, 
 
 def get_overload_threshold(level: float) -> float:
     return max(MIN_OVERLOAD, level + _OVERLOAD_MARGIN)
+
+
+def _interleave_lenders(key_groups: NDArray[np.int64], owners: Holders) -> NDArray[np.int64]:
+    """Order key_groups so that each prefix takes the same fraction from each owner, which must send their values."""
+    key_groups = key_groups[owners[key_groups].argsort(kind="stable")]
+    counts = np.unique(owners[key_groups], return_counts=True)[1]
+    ranks = np.arange(len(key_groups)) - np.repeat(counts.cumsum() - counts, counts)
+    ordered: NDArray[np.int64] = key_groups[((ranks + 0.5) / np.repeat(counts, counts)).argsort(kind="stable")]
+    return ordered
 
 
 class GroupBalancer:
@@ -158,27 +165,33 @@ class GroupBalancer:
             excess, partner_count = excess - fraction, partner_count + (fraction > 0)
 
     def _fill_empty_workers(self) -> None:
-        """Each borrows the key groups that it will own, first from the busiest owners, unless that overloads it."""
-        loans, limits = self._loans, self._limits
-        candidates = np.flatnonzero(loans.select_fill_candidates() & (self._holders == loans.owners))
-        for worker in np.unique(loans.next_owners[candidates]).tolist():
-            own = candidates[loans.next_owners[candidates] == worker]
-            lenders, min_bytes = np.unique(loans.owners[own]), loans.state_bytes[own].min()
-            for lender in lenders[np.argsort(-limits.loads[lenders])].tolist():
-                room = (self._threshold - limits.loads[worker]) / self._costs.recent_loads[worker]
-                self._move_key_groups(lender, worker, own[loans.owners[own] == lender], room)
-                if limits.free_bytes[worker] < min_bytes or limits.transfer_budgets_s[worker] <= 0:
-                    break
+        """Each borrows the key groups that it will own, as far as it can process and download them."""
+        loans, limits, costs = self._loans, self._limits, self._costs
+        candidates = np.flatnonzero(loans.select_fill_candidates() & (limits.transfer_budgets_s > 0)[loans.owners])
+        max_load = max(self._max_load, MIN_OVERLOAD - _MIN_EXCESS)
+        for worker in np.flatnonzero(loans.is_empty).tolist():
+            own = _interleave_lenders(candidates[loans.next_owners[candidates] == worker], loans.owners)
+            room = (max_load - limits.worst_loads[worker]) / costs.worst_loads[worker]
+            fitting = own[loans.fractions[own] <= room]
+            fitting = fitting[loans.fractions[fitting].cumsum() <= room]
+            lent = fitting[loans.state_bytes[fitting].cumsum() <= max(0.0, limits.free_bytes[worker])]
+            for lender in np.unique(loans.owners[lent]).tolist():
+                self._move_key_groups(lender, worker, lent[loans.owners[lent] == lender], np.inf)
+            # Until its cost is measured, the room is only a lower bound.
+            is_measured = costs.worst_loads[worker] < UNMEASURED_COST_FACTOR * costs.recent_loads[worker]
+            is_known = is_measured or len(fitting) == len(own)
+            loans.is_filled[worker] |= is_known and (self._holders[fitting] == worker).all()
 
     def _lend_key_groups(self, lender: int, borrower: int, max_fraction: float) -> float:
         loans, own = self._loans, self._loans.get_own_key_groups(lender)
         kept = own[(loans.holders[own] == lender) & (self._holders[own] == lender) & (loans.fractions[own] > 0)]
         spare_fraction = loans.fractions[kept].sum() - _MIN_KEPT_FRACTION * loans.fractions[own].sum()
         candidates = kept[loans.excluded_borrowers[kept] != borrower]
-        # First those whose values the borrower has, and last those whose values another has. Among equals, the most
-        # load for the least state.
+        # First those whose values the borrower has, then those whose values nobody has, and last those that a rescale
+        # moves. Among equals, the most load for the least state.
         last_borrowers = loans.last_borrowers[candidates]
         ranks = np.where(last_borrowers == borrower, 0, np.where(last_borrowers == lender, 1, 2))
+        ranks[loans.next_owners[candidates] != lender] = 3
         order = np.lexsort([(loans.state_bytes[candidates] + 1) / loans.fractions[candidates], ranks])
         return self._move_key_groups(lender, borrower, candidates[order], min(max_fraction, spare_fraction))
 

@@ -20,6 +20,8 @@ _TRANSFER_HORIZON_S = 30.0
 _MIN_OBSERVED_S = 1.0
 # A member's estimate starts from its group's mean cost, which counts as this fraction of a mean member's records.
 _PRIOR_WEIGHT = 0.03
+# At worst, a member without a sample costs this multiple of that mean. A new worker's node may be slow.
+UNMEASURED_COST_FACTOR = 2.0
 # A slow host is also an erratic one. Its cost counts as this many standard deviations higher, which the many steady
 # workers of its group hardly notice. Only the deviation beyond the group's median counts.
 _DEVIATION_WEIGHT = 0.5
@@ -43,7 +45,8 @@ class WorkerCosts:
         self.slot_nodes = np.searchsorted(self.node_ids, [slot.node_id for slot in self.slots])  # indexes into node_ids
         self._bounds = np.cumsum([0, *map(len, members)])
         self._member_groups = np.repeat(np.arange(len(members)), np.diff(self._bounds))
-        self._generation = assignment.generation
+        # By generation: each group's first member, and the index here of each member, or -1.
+        self._generations = {assignment.generation: (self._bounds, np.arange(len(keys)))}
         self._unread_samples: list[bytes] = []
         self._updated_at_s = now_s
         # Decayed sums. Each has a row for each of _HORIZONS_S.
@@ -56,7 +59,7 @@ class WorkerCosts:
         self._transfer_s, self._transfer_counts = np.zeros((2, 2, len(members)))
 
     def inherit_averages(self, previous: "WorkerCosts") -> None:
-        """Continue from the generation before a switch, which has the same groups."""
+        """Continue from the generation before a switch, whose epochs still run in the later stages."""
         keys = self._member_indexes.keys() & previous._member_indexes.keys()
         indexes, previous_indexes = ([each._member_indexes[key] for key in keys] for each in (self, previous))
         self._busy_s[:, indexes] = previous._busy_s[:, previous_indexes]
@@ -66,6 +69,8 @@ class WorkerCosts:
             self._observed_s, self._group_counts = previous._observed_s, previous._group_counts
             self._transfer_s, self._transfer_counts = previous._transfer_s, previous._transfer_counts
             self._updated_at_s, self._unread_samples = previous._updated_at_s, previous._unread_samples
+            members = np.array([self._member_indexes.get(key, -1) for key in previous._member_indexes])
+            self._generations[max(previous._generations)] = previous._bounds, members
 
     def get_members(self, group_index: int) -> slice:
         return slice(int(self._bounds[group_index]), int(self._bounds[group_index + 1]))
@@ -85,9 +90,12 @@ class WorkerCosts:
         self._group_counts = self._group_counts * decays + np.bincount(
             samples["group_index"], counts, len(self._groups)
         )
-        samples = samples[samples["generation"] == self._generation]
+        members = np.full(len(samples), -1)
+        for generation, (bounds, indexes) in self._generations.items():
+            selected = samples[is_selected := samples["generation"] == generation]
+            members[is_selected] = indexes[bounds[selected["group_index"]] + selected["worker_index"]]
+        samples, members = samples[members >= 0], members[members >= 0]
         groups = samples["group_index"]
-        members = self._bounds[groups] + samples["worker_index"]
 
         def sum_by_member(values: NDArray[Any]) -> Floats:
             return np.bincount(members, values, len(self.member_slots)).astype(np.float64)
@@ -140,7 +148,8 @@ class WorkerCosts:
         rates = self._group_counts / self._observed_s
         rates = np.minimum(rates.max(axis=0), _MAX_STALL_FACTOR * rates)[:, groups]
         loads = np.maximum(costs_s * rates, 1e-6)
-        return loads[_RECENT], loads.max(axis=0)
+        is_measured = self._record_counts[_LASTING] > 0
+        return loads[_RECENT], loads.max(axis=0) * np.where(is_measured, 1, UNMEASURED_COST_FACTOR)
 
     def _compute_excess_deviations_s(self) -> Floats:
         counts = np.maximum(self._record_counts[_LASTING], 1e-9)

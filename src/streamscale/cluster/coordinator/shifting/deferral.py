@@ -18,7 +18,6 @@ _LEAD_EPOCH_COUNT = MAX_UNSENT_EPOCH_COUNT
 
 class ShiftDeferral:
     def __init__(self, graph: JobGraph, assignment: Assignment) -> None:
-        self._generation = assignment.generation
         placement = assignment.placement
         # By group: the workers that run it or send to it.
         self._slots = {group: set(slots) for group, slots in placement.items()}
@@ -55,7 +54,6 @@ class ShiftDeferral:
         """Return them by epoch, in order. An infinite processed_epoch makes all due."""
         if self._unread_samples:
             samples, self._unread_samples = decode_samples(b"".join(self._unread_samples)), []
-            samples = samples[samples["generation"] == self._generation]
             np.maximum.at(self._finished_epochs, samples["group_index"], samples["epoch"].astype(np.int64))
         due = {}
         for epoch, groups in list(self._undecided.items()):
