@@ -116,6 +116,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A store that fails, throttles, or is unreachable from one node](store-faults.md)
 - [A wide job's epochs shrank for its slowest node](straggler-pacing.md)
 - [A job stayed on a slow node that only one of its workers showed](stragglers.md)
+- [A wide job leaves the nodes that it waits for](straggler-nodes.md)
 - [The synthetic job and its checker](synthetic-job.md)
 - [A log keyed by term](term-keyed-log.md)
 - [Ordering window and timer results among other records](time-merge.md)

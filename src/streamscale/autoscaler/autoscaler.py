@@ -58,6 +58,7 @@ class JobAutoscaler:
         self._freshness_s = 0.0  # the last that was reported
         self._input_time_s = math.inf  # of the last sample in which the job was fresh or its sources had advanced
         self.measured_at_s = -math.inf  # of the last sample that gave rates; a generation's first may give none
+        self.scale_up_since_s = -math.inf  # of the scale-up that the policy has proposed without a break
         # The last decision, if it changed nothing and no sample was added since.
         self._steady_decision: Decision | None = None
 
@@ -155,6 +156,7 @@ class JobAutoscaler:
             if settings.policy == "flink-rules":
                 proposal = self._flink_policy.propose_parallelism(now_s, parallelism)
             else:
+                self.scale_up_since_s = self.scale_up_since_s if self._damping.pending else now_s
                 proposal, self._damping = damp_sizes(config, estimate, size, self._damping, parallelism, now_s)
             end_s = now_s + estimate.get_rescale_cost(config)[0]
             decision = self._build_decision(
@@ -229,7 +231,8 @@ class JobAutoscaler:
         return min(sum(slots), config.settings.slot_quota or math.inf)
 
     def get_rescale_duration_s(self) -> float:
-        return self._estimate.get_rescale_cost(self._config)[0]
+        """Return the expected duration of a move, with its transfer even if none has been measured."""
+        return self._estimate.get_lead_s(self._config) - self._config.environment.node_startup_s
 
     def get_headroom(self) -> Headroom:
         return choose_widest_headroom(self._headroom, self._observation)

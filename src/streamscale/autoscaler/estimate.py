@@ -220,9 +220,9 @@ def _find_limits(config: JobConfig, estimate: Estimate, observation: Observation
         return _Limits(bottleneck)
     # On an overloaded node a job is neither busy nor backpressured, but more readers would not help it.
     if sum([each.core_wait_s - each.busy_s for each in observation.intervals.values()]) > 0:
-        return _Limits(bottleneck, has_hidden_waits=True)
+        return _Limits(bottleneck, not observation.has_stragglers)
     waiting_sources = tuple(name for name in lagging_sources if not estimate.shortfalls[name].is_backpressured)
-    return _Limits(bottleneck, not waiting_sources, waiting_sources)
+    return _Limits(bottleneck, not (waiting_sources or observation.has_stragglers), waiting_sources)
 
 
 def _update_fetch_waits(

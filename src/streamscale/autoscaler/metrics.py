@@ -67,6 +67,7 @@ class JobMetrics(msgspec.Struct):
     # By forward group: converts its busy time since the previous sample to its load on nodes of normal speed.
     load_factors: dict[str, float] = {}
     speed_variation: float = 0.0  # the root mean square by which the nodes fall short of their lasting speeds
+    has_stragglers: bool = False  # the job is wide, and each stage waits for the pauses of a few slow nodes
 
 
 def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_age_s: float = 0.0) -> None:

@@ -41,6 +41,7 @@ class Observation(msgspec.Struct, frozen=True):
     deferral: Deferral | None = ("incomplete_metrics", "no subtask has reported")
     freshness_s: float = 0.0
     speed_variation: float = 0.0
+    has_stragglers: bool = False
 
     def find_deferral(self, now_s: float, max_age_s: float) -> Deferral | None:
         if self.execution and now_s - self.time_s > max_age_s:
@@ -83,7 +84,7 @@ def observe_sample(
             elif interval.duration_s >= (MIN_MEASURED_S if awaits_arrivals else MIN_INTERVAL_S):
                 baselines[name], intervals[name] = sample, interval
     is_new = execution != previous.execution
-    gauges = metrics.freshness_s, metrics.speed_variation
+    gauges = metrics.freshness_s, metrics.speed_variation, metrics.has_stragglers
     return Observation(latest, metrics.time_s, execution, is_new, parallelism, intervals, baselines, deferral, *gauges)
 
 

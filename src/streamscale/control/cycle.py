@@ -226,7 +226,8 @@ class Cycle:
             if is_changed or move.rebalance_groups or move.cause == "manual":
                 loads = {group: each.subtask_slots * job.target_utilization for group, each in move.demand.items()}
                 node_ids = get_node_ids(weighted.placement) | get_node_ids(job.current.placement)
-                speeds = {key: self.ledger.speeds[key] for key in sorted(self.ledger.speeds.keys() & node_ids)}
+                known_speeds = self.ledger.speeds | self.ledger.straggler_speeds
+                speeds = {key: known_speeds[key] for key in sorted(known_speeds.keys() & node_ids)}
                 yield PlacementAction(
                     name,
                     move.cause,

@@ -21,6 +21,7 @@ from streamscale.control.provisioning import Provisioner, SpareStatus, is_reques
 from streamscale.control.refusals import RefusingNodes
 from streamscale.control.resizing import Resizer, get_queue_position, has_catch_up_subtasks, needs_resizing
 from streamscale.control.shortages import Shortages
+from streamscale.control.stragglers import StragglerObserver
 from streamscale.control.transfers import TransferringNodes
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import Footprint, get_total_slots
@@ -49,6 +50,7 @@ class ControlLoop:
         self.node_speeds = NodeSpeeds()
         self._transfers = TransferringNodes()
         self._slow_nodes = SlowNodeObserver()
+        self._stragglers = StragglerObserver()
         self._lost_workers = LostWorkerObserver()
         self._terminating_node_ids: set[str] = set()
         self.provisioner = Provisioner()
@@ -82,8 +84,8 @@ class ControlLoop:
         return outcome if outcome and outcome.decision is decision else Outcome.from_decision(decision)
 
     def get_node_speed(self, node_id: str) -> float:
-        """Return the speed at which the node is planned, relative to the median node in use."""
-        return self._ledger.speeds.get(node_id, 1.0)
+        """Return the speed at which the node is planned, or that of a straggler, relative to the median node."""
+        return self._ledger.straggler_speeds.get(node_id) or self._ledger.speeds.get(node_id, 1.0)
 
     def get_node_footprints(self, node_id: str) -> dict[str, Footprint]:
         """Return what each job reserves on the node. During a cycle this includes pending moves."""
@@ -204,8 +206,8 @@ class ControlLoop:
                 self._jobs_on_suspect_nodes.add(job.view.name)
         speeds = self.node_speeds.get_current_speeds(node_ids)
         metrics = job.work.normalize_metrics(metrics, job.current, speeds, self.node_speeds.speeds)
-        variation = self.node_speeds.variation
-        return msgspec.structs.replace(metrics, speed_variation=variation) if variation else metrics
+        variation, has_stragglers = self.node_speeds.variation, self._stragglers.add_sample(job, metrics, now_s)
+        return msgspec.structs.replace(metrics, speed_variation=variation, has_stragglers=has_stragglers)
 
     def _get_workers_per_slot(self, node_id: str) -> float:
         node = self._ledger.nodes.get(node_id)
@@ -238,7 +240,7 @@ class ControlLoop:
 
     def _update_ledger(self, nodes: Sequence[NodeView], now_s: float) -> None:
         ledger = self._ledger
-        absent_ids = set(ledger.nodes)
+        absent_ids, quarantined_ids = set(ledger.nodes), self._stragglers.list_quarantined_nodes()
         for view in nodes:
             if is_request_overdue(view, self.settings, now_s):
                 self._plan.released_node_ids.append(view.node_id)
@@ -250,15 +252,20 @@ class ControlLoop:
                 self._changed_jobs |= self._jobs_on_unknown_nodes
                 if not view.is_ready:
                     self.provisioner.retain_node(view.node_id, now_s)
-            ledger.update_node(node, view.capacity, view.is_ready, view.is_draining or view.is_terminating)
+            is_cordoned = view.is_draining or view.is_terminating
+            if view.node_id in quarantined_ids and not node.footprints:
+                # A pool without a better agent would only return the same one.
+                is_cordoned |= self.settings.can_replace_nodes
+                self.provisioner.retain_node(view.node_id, now_s)
+            ledger.update_node(node, view.capacity, view.is_ready, is_cordoned)
         for node_id in absent_ids:
             self._jobs_on_unknown_nodes.update(ledger.nodes[node_id].footprints)
             ledger.remove_node(node_id)
         self._refusing_nodes.update_ledger(now_s)
         self._terminating_node_ids = {view.node_id for view in nodes if view.is_terminating}
-        self.node_speeds.update_nodes(
-            ledger.nodes, (key for key, node in ledger.nodes.items() if node.footprints), now_s
-        )
+        # A straggler that a job has left says nothing about the others.
+        node_ids = {key for key, node in ledger.nodes.items() if node.footprints or key not in quarantined_ids}
+        self.node_speeds.update_nodes(node_ids, (key for key, node in ledger.nodes.items() if node.footprints), now_s)
         if self.settings.max_nodes > self._max_nodes:  # as when an agent joins a pool
             self._resizer.end_back_offs()
             self._overloads.end_back_offs()
@@ -266,6 +273,7 @@ class ControlLoop:
         if self.settings.node_capacity != self._node_capacity:
             self._node_capacity = self.settings.node_capacity
             self._changed_jobs.update(self.jobs)
+        ledger.set_stragglers(self._stragglers.update_speeds(now_s))
         ledger.fluctuating_node_ids = self.node_speeds.list_fluctuating_nodes()
         self._changed_jobs |= ledger.set_speeds(self.node_speeds.get_planning_speeds())
         self._update_footprints()
@@ -287,7 +295,7 @@ class ControlLoop:
 
     def _plan_moves(self, cycle: Cycle) -> dict[str, RefusalReason]:
         """Give out capacity by priority: staying fresh comes before draining a backlog."""
-        shortages = self._shortages.get_job_names()
+        shortages, held_jobs = self._shortages.get_job_names(), self._stragglers.evict_nodes(cycle)
         self._resizing_jobs = {name for name in self._resizing_jobs if needs_resizing(self.jobs[name])}
         names = set(self._resizing_jobs)
         if shortages:
@@ -296,6 +304,7 @@ class ControlLoop:
         jobs = self.grants.admit_jobs(jobs, cycle)
         self._resizing_jobs = {job.view.name for job in jobs if needs_resizing(job)}
         jobs = [job for job in jobs if not (self._overloads.must_shed_load(job) and job.is_scaling_down)]
+        jobs = [job for job in jobs if job.view.name not in held_jobs and job.view.name not in cycle.accepted]
         refusals: dict[str, RefusalReason] = {}
 
         def resize_jobs(is_catching_up: bool) -> None:

@@ -105,9 +105,9 @@ class NodeSpeeds:
     def _update_variation(self, node_ids: Collection[str]) -> None:
         """The worst node is left out: one that fails says nothing about the others."""
         self._variances = {key: each for key, each in self._variances.items() if key in node_ids}
-        sums = sorted([(each.value * each.duration_s, each.duration_s) for each in self._variances.values()])[:-1]
-        sample_count = sum([count for _, count in sums])
-        self.variation = round(math.sqrt(sum([total for total, _ in sums]) / max(sample_count, 1)), 2)
+        # Each node counts once, although those that a transfer leaves out have more samples.
+        variances = sorted([each.value for each in self._variances.values()])[:-1]
+        self.variation = round(math.sqrt(sum(variances) / max(len(variances), 1)), 2)
 
     def _add_sample(self, node_id: str, observations: list[NodeObservation], now_s: float) -> None:
         core_share = self._core_shares[node_id] = min([each.core_share for each in observations])

@@ -14,8 +14,8 @@ _LIMITED_CONSTRAINTS = ("hot_key", "partition_backlog", "external_limit", "max_p
 def is_worth_moving(job: ManagedJob, demand: JobDemand, now_s: float, horizon_s: float = math.inf) -> bool:
     """Return whether demand raises the job's capacity enough. It will be used for at most horizon_s.
 
-    A move loads the busy workers, ends their loans and delays the next one. So a small gain waits until the time since
-    the last move has cost as much as the job's capacity for the duration of a move.
+    A move loads the busy workers, ends their loans and delays the next one. So a small gain waits until the time
+    without it has cost as much as the job's capacity for the duration of a move.
     """
     groups, current = job.decision.groups if job.decision else {}, job.parallelism
     loads = {name: group.load_slots for name, group in groups.items() if group.load_slots}
@@ -25,5 +25,5 @@ def is_worth_moving(job: ManagedJob, demand: JobDemand, now_s: float, horizon_s:
     names = [name for name in loads if name in grown or groups[name].constraint not in _LIMITED_CONSTRAINTS]
     before = max(loads[name] / current[name] for name in names)
     gain = before / max(loads[name] / demand[name].parallelism for name in names) - 1
-    waited_s = min(now_s - job.moved_at_s, horizon_s)
+    waited_s = min(now_s - max(job.moved_at_s, job.autoscaler.scale_up_since_s), horizon_s)
     return gain >= SUFFICIENT_GAIN or (gain > 0 and gain * waited_s >= job.autoscaler.get_rescale_duration_s())

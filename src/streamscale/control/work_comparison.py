@@ -128,6 +128,15 @@ class WorkComparison:
         node_ids = {each.slot.node_id for each in self.bottlenecks if each.relative_speed < max_speed}
         return node_ids if self._intervals else None
 
+    def compute_max_group_load(self) -> float | None:
+        """Return the highest mean load of a forward group's workers, or None without a sample."""
+        loads: dict[Slot, float] = defaultdict(float)
+        for intervals in self._intervals.values():
+            for each in intervals:
+                loads[each.slot] += each.load
+        groups = filter(None, self._intervals.values())
+        return max([statistics.fmean([loads[each.slot] for each in intervals]) for intervals in groups], default=None)
+
     def normalize_metrics(
         self,
         metrics: JobMetrics,

@@ -57,6 +57,7 @@ class ClusterTable(Table, frozen=True, kw_only=True):
     speed_spread: Annotated[float, msgspec.Meta(ge=0, le=0.3)] = 0  # the relative standard deviation among nodes
     core_wait_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0  # of a worker's busy time
     transfer_cpu_factor: Positive = 1
+    host_pause_s: NonNegative = 0  # that a node at half speed adds to each stage, whatever its share
 
 
 class PricesTable(Table, frozen=True, kw_only=True):

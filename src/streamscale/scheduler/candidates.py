@@ -104,7 +104,7 @@ class _Search:
         nodes = (ledger.nodes.get(key) for key in self._resident if key not in options.nodes.excluded_node_ids)
         self._own_nodes = sorted((node for node in nodes if node and not node.is_cordoned), key=self._get_release_order)
         self._surplus_nodes = self._find_surplus_nodes()
-        self._own_nodes.sort(key=lambda node: (node.is_slow, node in self._surplus_nodes))
+        self._own_nodes.sort(key=lambda node: (node.is_slow or node.is_straggler, node in self._surplus_nodes))
 
     def iterate_candidates(self) -> Iterator[Candidate]:
         options, own_nodes = self._options, self._own_nodes
@@ -239,7 +239,8 @@ class _Search:
         yield from itertools.islice(fragments, missing_count)
         yield from node_filter.iterate_best_fit(ledger, largest_slots)
         slow_nodes = (node for node in map(ledger.nodes.__getitem__, sorted(ledger.speeds)) if node.is_slow)
-        yield from (node for node in slow_nodes if node.is_usable and node_filter.accepts_node(node))
+        usable_nodes = (node for node in slow_nodes if node.is_usable and not node.is_straggler)
+        yield from filter(node_filter.accepts_node, usable_nodes)
 
     def _list_emptiest_nodes(self) -> list[LedgerNode]:
         """Return, for each size of subtask, the least loaded nodes whose disks hold it."""
@@ -336,7 +337,8 @@ class _Search:
     def _get_release_order(self, node: LedgerNode) -> tuple[bool, bool, int, float]:
         """The nodes that are best given up come last."""
         resident = self._resident[node.node_id]
-        return node.is_slow, not node.is_in_use, -(resident.state_bytes // SMALL_STATE_BYTES), -resident.final_slots
+        is_slow = node.is_slow or node.is_straggler
+        return is_slow, not node.is_in_use, -(resident.state_bytes // SMALL_STATE_BYTES), -resident.final_slots
 
     def _sum_capacity(self, nodes: list[LedgerNode]) -> float:
         return sum(max(0.0, node.available_slots) * self._get_speed(node) for node in nodes)
@@ -352,6 +354,5 @@ class _Search:
         free_bytes = node.free_bytes - resident.state_bytes
         if node.is_refusing:
             free_memory_bytes, free_bytes = min(free_memory_bytes, 0), min(free_bytes, 0)
-        return NodeResources(
-            node.capacity.slot_count, node.available_slots, free_memory_bytes, free_bytes, self._get_speed(node)
-        )
+        free = NodeResources(node.capacity.slot_count, node.available_slots, free_memory_bytes, free_bytes)
+        return msgspec.structs.replace(free, speed=self._get_speed(node), is_accepting=not node.is_straggler)

@@ -32,6 +32,7 @@ class LedgerNode:
     is_ready: bool = True
     is_cordoned: bool = False  # every subtask must leave it
     is_refusing: bool = False  # it takes no further worker or state, whatever its footprints leave free
+    is_straggler: bool = False  # a wide job waits for it, so it gets no further work, whatever its speed
     speed: float = 1.0
     requested_at_s: float = 0.0
     is_hypothetical: bool = False  # not requested yet
@@ -48,7 +49,7 @@ class LedgerNode:
 
     @property
     def accepts_subtasks(self) -> bool:
-        return not (self.is_cordoned or self.is_slow or self.is_refusing)
+        return not (self.is_cordoned or self.is_slow or self.is_refusing or self.is_straggler)
 
     @property
     def free_slots(self) -> float:
@@ -112,6 +113,7 @@ class Ledger:
         self.nodes: dict[str, LedgerNode] = {}
         self.speeds: dict[str, float] = {}  # by node ID, unless 1
         self.fluctuating_node_ids: set[str] = set()  # of those, the nodes that are left to shifts
+        self.straggler_speeds: dict[str, float] = {}  # the recent speeds of the nodes with is_straggler
         self.unmeasured_speed = 1.0  # assumed for an empty node: one standard deviation below the median
         self.search_cost_s = 0.0  # the estimated CPU time of all searches so far; no clock is read
         self._job_footprints: dict[str, dict[str, Footprint]] = {}
@@ -133,6 +135,13 @@ class Ledger:
     def set_refusing(self, node: LedgerNode, is_refusing: bool) -> None:
         node.is_refusing = is_refusing
         self._changed_node_ids.add(node.node_id)
+
+    def set_stragglers(self, speeds: Mapping[str, float]) -> None:
+        """Replace straggler_speeds. Unknown nodes are ignored."""
+        for node_id in self.nodes.keys() & (speeds.keys() | self.straggler_speeds.keys()):
+            self.nodes[node_id].is_straggler = node_id in speeds
+            self._changed_node_ids.add(node_id)
+        self.straggler_speeds = {key: speed for key, speed in speeds.items() if key in self.nodes}
 
     def set_speeds(self, speeds: Mapping[str, float]) -> set[str]:
         """Replace speeds, which must name known nodes. Return the jobs whose footprints are out of date."""

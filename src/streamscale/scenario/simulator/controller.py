@@ -97,8 +97,9 @@ class Controller:
         return {name: job.target_utilization for name, job in self._loop.jobs.items()}
 
     def _plan_cycle(self, now_s: float) -> CyclePlan:
+        is_failing = self._nodes.are_requests_failing
         self._loop.settings = msgspec.structs.replace(
-            self._settings, are_requests_failing=self._nodes.are_requests_failing
+            self._settings, are_requests_failing=is_failing, can_replace_nodes=not is_failing
         )
         plan = self._loop.plan_cycle(list(self._nodes.views.values()), now_s)
         for name, error in plan.errors.items():

@@ -242,6 +242,9 @@ class Dataflow:
             available_s += (limits_s - layout.queues_s) * (running_s[layout.worker_jobs] > 0)
         available_s = np.maximum(available_s, _TINY)
         fractions = 1 / np.maximum(1, layout.get_job_maximums(work_s / available_s))
+        if self.table.cluster.host_pause_s:
+            window_work_s = self.latency.compute_window_busy_fractions() * running_s * layout.worker_counts
+            fractions = np.minimum(fractions, window_work_s / (sum_by_index(layout.worker_jobs, work_s, 0) + _TINY))
         node_work_s = sum_by_index(layout.worker_nodes, work_s * fractions[layout.worker_jobs], 0)
         node_capacity_s = self.table.cluster.slots_per_node * self.step_s
         # Epochs grow longer before their fixed cost takes most of a node.

@@ -17,6 +17,7 @@ class LatencyModel:
         self._topology, self._layout = topology, layout
         self._interval_s, self._target_s = table.checkpoint_interval_s, table.freshness_target_s
         self._slots_per_node = table.cluster.slots_per_node
+        self._host_pause_s = table.cluster.host_pause_s
         self._commit_s = constants.COMMIT_LATENCY_S + constants.COMMIT_STORE_LATENCIES * table.cluster.store_latency_s
         self.epoch_rates = np.full(len(topology.jobs), 1 / self._interval_s)
         self.max_latencies_s = np.full(len(topology.jobs), self._interval_s)  # of an event just after a checkpoint
@@ -71,8 +72,20 @@ class LatencyModel:
         min_lengths_s = np.maximum(node_counts * constants.EPOCH_S_PER_NODE, constants.MIN_EPOCH_S)
         rates = np.ceil(pipeline_loads * interval_s / constants.PIPELINE_LATENCY_S) / interval_s
         self.epoch_rates = np.maximum(np.minimum(rates, 1 / min_lengths_s), 1 / min(interval_s, constants.MAX_EPOCH_S))
-        self.pipeline_s = pipeline_loads / self.epoch_rates + self._exchange_s
+        self.pipeline_s = pipeline_loads / self.epoch_rates + self._exchange_s + self._sum_host_pauses_s()
         self.max_latencies_s = interval_s + self.pipeline_s + self._commit_s
+
+    def compute_window_busy_fractions(self) -> Floats:
+        """Return the mean busy fraction that the epochs in flight allow, given the time that each waits for pauses."""
+        work_s = self._stage_counts * constants.MIN_EPOCH_S
+        return np.asarray(constants.BACKLOG_EPOCHS_PER_STAGE * work_s / (work_s + self._sum_host_pauses_s()))
+
+    def _sum_host_pauses_s(self) -> Floats | float:
+        """Each stage waits for the pauses of its slowest node, which no shift shortens."""
+        if not self._host_pause_s:
+            return 0.0
+        slowdowns = self._layout.get_group_maximums(self._layout.subtask_slowdowns)
+        return self._host_pause_s * self.sum_over_stages(np.maximum(slowdowns - 1, 0.0))
 
     def divide_window(self, group_queues_s: Floats) -> Floats:
         """Return the longest queue that each forward group can have. The stages share their job's epochs in flight."""
