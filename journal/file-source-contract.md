@@ -41,6 +41,12 @@ For 71 seeds, release 0.5 ran the first 50 operations, and the new source 50 mor
 On a cluster, 23 schemes of logrotate, rsync, Python's handlers and symbolic links wrote 169,000 records through 20 stops, cancellations, kills and rescales. Each was read once and in order, without a warning (measured, two runs of 2 minutes).
 With 3,000 files, an epoch with a discovery takes 0.29 s of CPU in two readers, as in 0.5 (measured once).
 
+## Accidents that break the contract
+
+Plausible violations ran with a listing after each step, between two listings, and during a stop. A generation that only repeats an earlier one's first lines was skipped silently in 15 of its 18 runs.
+It is now refused if its name and its time are both later. The name rules out `zcat app.jsonl.2.gz > app.jsonl.2`, which ended the earlier attempt: that copy shares its name with an archive.
+Still silent are a batch that only repeats the one that it replaces, and a file that comes and goes during a stop, as with `olddir` after an empty log. Neither leaves anything that an ordinary copy or an idle writer would not.
+
 ## What remains
 
 If the job has read only a header when `copytruncate` first rotates a log to a name such as `app.1.jsonl`, that file cannot be told from another writer's. It becomes its own series, so its records can be overtaken.

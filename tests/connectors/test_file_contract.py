@@ -147,6 +147,38 @@ def test_second_copy_of_a_generation_is_not_read_even_after_the_first_expires(tm
     log.assert_remaining_ids([])
 
 
+@pytest.mark.parametrize("interrupt", INTERRUPTIONS)
+@pytest.mark.parametrize("options", [{}, {"copies": True}, {"suffix": "gz"}], ids=["rename", "copytruncate", "gzip"])
+@pytest.mark.parametrize(("ids", "is_listed"), [([0, 1], True), ([0, 1], False), ([0, 1, 2], False)])
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_generation_with_only_the_first_lines_of_its_predecessor_is_refused(
+    tmp_path, request, is_copy, ids, is_listed, options, interrupt
+):
+    log = start_log(tmp_path, [0, 1, 2])
+    request.addfinalizer(log.path.open().close)  # An equal file that reuses its inode would be the same file.
+    log.rotate_file(**options)
+    log.append_ids(*ids)
+    assert not (is_listed and read_all_ids(log))
+    log.rotate_file(**options)
+    log.append_ids(3)
+    assert_refusal(log, r"events\.jsonl\.1\S* is a later generation than 'events\.jsonl\.2'", interrupt)
+    if is_copy:
+        restart_with_options(log, skip_deleted=True)
+    else:
+        log.get_path(1, options.get("suffix")).unlink()
+        log.append_ids(*ids, name="batch.jsonl")
+    assert sorted(read_all_ids(log)) == ([3] if is_copy else [*ids, 3])
+    restart_with_options(log)
+    assert read_all_ids(log) == []
+
+
+def test_dated_generation_that_equals_its_predecessor_is_refused(tmp_path):
+    log = start_log(tmp_path, [0, 1])
+    log.path.rename(f"{log.path}-20240131")
+    log.append_ids(0, 1, name="events.jsonl-20240201")
+    assert_refusal(log, r"events\.jsonl-20240201 is a later generation than 'events\.jsonl-20240131'")
+
+
 @pytest.mark.parametrize("removal", ["none", "deleted", "backup"])
 @pytest.mark.parametrize(("count", "index"), [(5, 0), (5, 2), (5, 3), (1000, 500), (20000, 0), (20000, 10000)])
 def test_edited_copy_that_replaces_a_file_is_refused(tmp_path, count, index, removal):

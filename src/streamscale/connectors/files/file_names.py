@@ -149,6 +149,14 @@ def resolve_read_orders(orders: list[ReadOrder], is_first_use: list[bool]) -> li
     return resolved
 
 
+def is_later_generation(name: str, other_name: str) -> bool:
+    """Return whether one rotation scheme gives name to a later file than other_name, if its counters rise with age."""
+    if get_name_format(name) != get_name_format(other_name):
+        return False
+    date, other_date = (_get_date_key(_find_date(each)) for each in (name, other_name))
+    return date > other_date if date != other_date else (get_counter(name) or 0) < (get_counter(other_name) or 0)
+
+
 def get_counter(file_name: str) -> int | None:
     """Return the number in a name such as app.jsonl.2 or app.2.jsonl."""
     match = re.search(r"(?<!\d)[._-](\d+)(\.[a-z]+)?$", file_name)

@@ -16,6 +16,7 @@ from streamscale.connectors.files.file_names import (
     ReadOrder,
     get_read_order,
     get_series,
+    is_later_generation,
     is_numbered_name,
     list_original_names,
     parse_partition_name,
@@ -351,12 +352,28 @@ class InputDirectory:
     def _record_copy(self, file: FollowedFile, listed: ListedFile) -> None:
         if listed.is_recent():  # It may still grow.
             self.has_recent_copy = True
+        elif self._is_repeating_generation(file, listed):
+            self.reject_file(listed, f"is a later generation than {file.proof.name!r}, but has only its first lines")
         else:
             listed.is_skipped = True
             listed.release_content()
             if listed.checksum not in file.proof.copy_checksums:
                 file.proof.copy_checksums.append(listed.checksum)
                 self.changed_files.add(file)
+
+    def _is_repeating_generation(self, file: FollowedFile, listed: ListedFile) -> bool:
+        """file starts with all of listed. Return whether the name and the time of listed show that it is no copy."""
+        proof = file.proof
+        if listed.is_selected or not file.listed or file.is_selected or self.index.is_ignored(listed):
+            return False
+        if (listed.inode, listed.modified_ns) in proof.copy_versions:
+            return False
+        if not (is_later_generation(listed.name, proof.name) and listed.is_newer_than(proof.modified_ns)):
+            return False
+        if any(each.name == listed.name for each in self.listing if each is not listed):
+            return False  # It was decompressed by hand, and a later archive has taken the name of its original.
+        start = listed.read_bytes(0, MAX_HEADER_BYTES + 1)
+        return len(start) > MAX_HEADER_BYTES or len(start.splitlines()) > self.options.header_line_count
 
     def _shares_first_line(self, file: FollowedFile) -> bool:
         successor = self._find_successor(file)
