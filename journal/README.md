@@ -108,6 +108,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [A restored database silently lacked or repeated rows](sink-receipts.md)
 - [Rescales on a store with latency, and small moves](small-moves.md)
 - [A sink stalls instead of guessing](sink-repairs.md)
+- [A file sink verifies that its hosts share the directory](shared-directories.md)
 - [Deleted and replaced input](source-identity.md)
 - [An input file is identified by its content](file-source-contract.md), and [the tests that contracts replaced](removed-tests-contracts.md)
 - [The state store](state-store.md)

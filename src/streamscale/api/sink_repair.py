@@ -14,6 +14,8 @@ MOVED_PREFIX = "moved_"
 SKIP_PREFIX = "skip_"
 # Before an epoch: a destination without cursors gets all output again.
 LOST_PREFIX = "lost_"
+# Before the hash of a host name: its directory may lack the marker of the first host.
+REPLACED_PREFIX = "replaced_"
 LEGACY_TERM_NAME = "initial"
 # The end of a stall reason that another sink's reason explains.
 DEFERRAL_REASON = "waits for other sinks before it commits its rejected records as dead letters"

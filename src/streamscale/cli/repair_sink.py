@@ -7,6 +7,7 @@ from streamscale.api.sink_repair import (
     LOST_PREFIX,
     MOVED_PREFIX,
     REPEAT_PREFIX,
+    REPLACED_PREFIX,
     SKIP_PREFIX,
     WITHDRAW_PREFIX,
     get_dead_letter_variable,
@@ -43,7 +44,8 @@ def run_repair_sink(arguments: argparse.Namespace) -> None:
     if arguments.rewind is not None:
         change = {get_rewind_variable(sink): arguments.rewind}
         message = f"Sink {sink} will publish everything after the restored checkpoint again."
-        if any(prefix in arguments.rewind for prefix in (LOST_PREFIX, MOVED_PREFIX, REPEAT_PREFIX, SKIP_PREFIX)):
+        choice_prefixes = LOST_PREFIX, MOVED_PREFIX, REPEAT_PREFIX, REPLACED_PREFIX, SKIP_PREFIX
+        if any(prefix in arguments.rewind for prefix in choice_prefixes):
             message = f"Sink {sink} will continue with the choice {arguments.rewind!r}."
         elif KEEP_PREFIX in arguments.rewind:
             message = f"Sink {sink} will continue, and keep the output of the terms with {KEEP_PREFIX!r}."

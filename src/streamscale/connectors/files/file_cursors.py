@@ -1,44 +1,27 @@
 """A file sink's cursors, which outlast the files that a consumer removes. See journal/atomic-writes.md.
 
-Each part index has one extended attribute of the directory, which a consumer does not see. Without support or space
-for it, as on NFS or beyond about 45 indexes on ext4, it has a file of that name in a hidden subdirectory.
+Each part index has one of the DirectoryAttributes.
 A cursor's key is the term ID of the commit, followed by "/" and that of the publication if it differs.
 """
 
-import errno
-import os
-import secrets
-from collections.abc import Container, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Container, Sequence
 from pathlib import Path
 
 import msgspec
 import xxhash
 
 from streamscale.checkpoint.lineage import parse_term_time_s
-from streamscale.storage.durable_files import create_directory, sync_directory, write_new_file
+from streamscale.connectors.files.directory_attributes import DirectoryAttributes
 
 # Parts whose receipts are not logged yet can be from before and after a takeover.
 _MAX_TERM_COUNT = 2
-_UNAVAILABLE_CODES = (errno.ENOTSUP, errno.ENOSYS, errno.ENODATA, errno.ENOENT, errno.EPERM, errno.EACCES, errno.EINVAL)
-_CAPACITY_CODES = (errno.ENOSPC, errno.EDQUOT, errno.E2BIG, errno.ERANGE)
-_SUBDIRECTORY_NAME = ".streamscale-cursors"
-
-
-@contextmanager
-def _suppress_unavailable_attribute() -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        if error.errno not in _UNAVAILABLE_CODES + _CAPACITY_CODES:
-            raise
 
 
 class FileCursors:
     def __init__(self, directory: Path, owner: str, known_term_ids: Sequence[str]) -> None:
         """owner identifies the job, the sink and the file format. See OutputPart for known_term_ids."""
         self._known_term_ids = known_term_ids
-        self._directory, self._subdirectory = directory, directory / _SUBDIRECTORY_NAME
+        self._directory, self._attributes = directory, DirectoryAttributes(directory)
         self._prefix = f"user.streamscale.{xxhash.xxh3_64_hexdigest(owner.encode())}."
         # A term that began after the current one has replaced it, while this worker was paused.
         time_s = parse_term_time_s(known_term_ids[-1]) if known_term_ids else 0
@@ -77,18 +60,7 @@ class FileCursors:
         key = term_id if term_id == current_term_id else f"{term_id}/{current_term_id}"
         epochs = self._read_cursor(name) | {key: epoch}
         content = msgspec.msgpack.encode(dict(list(epochs.items())[-_MAX_TERM_COUNT:]))
-        if not (path := self._subdirectory / name).exists():
-            with _suppress_unavailable_attribute():
-                os.setxattr(self._directory, name, content)
-                return
-            create_directory(self._subdirectory)
-        temporary_path = self._subdirectory / f"{secrets.token_hex(8)}.tmp"
-        try:
-            write_new_file(temporary_path, [content])
-            os.replace(temporary_path, path)
-        finally:
-            temporary_path.unlink(missing_ok=True)
-        sync_directory(self._subdirectory)
+        self._attributes.write_value(name, content)
 
     def list_epochs(self) -> list[tuple[str, int]]:
         """Return the term ID and the epoch of each cursor."""
@@ -98,24 +70,11 @@ class FileCursors:
     def remove_terms(self, term_ids: Container[str]) -> None:
         for name in self._list_cursor_names():
             if any(key.partition("/")[0] in term_ids for key in self._read_cursor(name)):
-                with _suppress_unavailable_attribute():
-                    os.removexattr(self._directory, name)
-                with suppress(FileNotFoundError):
-                    (self._subdirectory / name).unlink()
-                    sync_directory(self._subdirectory)
+                self._attributes.remove_value(name)
 
     def _list_cursor_names(self) -> list[str]:
-        names = []
-        with _suppress_unavailable_attribute():
-            names = os.listxattr(self._directory)
-        with suppress(FileNotFoundError):
-            names += os.listdir(self._subdirectory)
-        return [name for name in set(names) if name.startswith(self._prefix)]
+        return [name for name in self._attributes.list_names() if name.startswith(self._prefix)]
 
     def _read_cursor(self, name: str) -> dict[str, int]:
-        with suppress(FileNotFoundError):
-            return msgspec.msgpack.decode((self._subdirectory / name).read_bytes(), type=dict[str, int])
-        epochs = {}
-        with _suppress_unavailable_attribute():
-            epochs = msgspec.msgpack.decode(os.getxattr(self._directory, name), type=dict[str, int])
-        return epochs
+        content = self._attributes.read_value(name)
+        return {} if content is None else msgspec.msgpack.decode(content, type=dict[str, int])

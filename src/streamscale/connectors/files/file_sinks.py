@@ -18,6 +18,7 @@ from streamscale.connectors.extras import require_extra
 from streamscale.connectors.files.directory_paths import resolve_directory
 from streamscale.connectors.files.file_cursors import FileCursors
 from streamscale.connectors.files.kept_files import SORT_EPOCH_SUFFIX, KeptFiles, PublishedFile, list_kept_term_ids
+from streamscale.connectors.files.shared_directory import SharedDirectory
 from streamscale.connectors.record_parsing import RECORD_ERRORS
 from streamscale.connectors.rejections import InvalidValuesError, find_rejections
 from streamscale.connectors.rolling.destination import RolledDestination, is_s3_url
@@ -45,6 +46,7 @@ class FileSink(AtomicSink):
             self.buffers_output, self.accepts_other_part_indexes = True, False
         else:
             self._directory = resolve_directory(directory)
+        self._shared_directory = None if is_s3_url(directory) else SharedDirectory(resolve_directory(directory))
         self._suffix = suffix
         self._cursors: dict[tuple[str, tuple[str, ...]], FileCursors] = {}  # by owner and current term ID
         self._kept_files: dict[tuple[str, ...], KeptFiles] = {}  # by prefix, current term ID and kept term IDs
@@ -57,6 +59,7 @@ class FileSink(AtomicSink):
         return self._directory.resolve() == other._directory.resolve()
 
     def flush_output(self, part: OutputPart, is_final: bool) -> None:
+        self._verify_sharing(part)
         if self._rolled and is_final:
             self._rolled.get_roller(part).roll_files()
         elif self._rolled:
@@ -78,6 +81,7 @@ class FileSink(AtomicSink):
         return True
 
     def write_part(self, part: OutputPart) -> None:
+        self._verify_sharing(part)
         if self._rolled:
             self._stage_part(self._rolled, part)
             return
@@ -86,6 +90,10 @@ class FileSink(AtomicSink):
             create_directory(self._directory)
         self._publish_with_cursor(part, path)
         sync_directory(self._directory)
+
+    def _verify_sharing(self, part: OutputPart) -> None:
+        if self._shared_directory:
+            self._shared_directory.verify_sharing(part)
 
     def _stage_part(self, destination: RolledDestination, part: OutputPart) -> None:
         def encode_files(records: list[Any]) -> dict[str, Buffer]:
