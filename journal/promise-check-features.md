@@ -73,7 +73,7 @@ The contracts marked as preconditions turn passing tests into silent skips of eq
 | `slow_reads_run_for_the_given_fraction_of_the_time` | `reads_run_for_the_given_fraction_of_the_time`, with more cases |
 | `concurrency_rises_while_reads_are_fast_and_returns_to_the_share` | `window_shrinks_with_the_queue_delay_and_not_with_the_latency`, and `test_download_pacing.py` |
 | `every_read_of_a_prefetch_is_limited_and_no_read_of_a_restore` | `every_read_of_a_prefetch_has_a_permit`. Restores are now [limited too](download-feedback.md): `records_do_not_wait_for_the_limit_of_a_restore` |
-| `first_read_of_a_tiny_share_starts_soon` | It had none. Added: `first_read_of_a_tiny_share_starts_once_the_limit_allows_it`. **It is weaker**, 3.5 s at 3,000 workers instead of 2.1 s at any share, since a fixed bound would exceed the job's limit |
+| `first_read_of_a_tiny_share_starts_soon` | It had none. Added: `first_read_of_a_tiny_share_starts_once_the_limit_allows_it`. **It is weaker**, 3.5 s at 3,000 workers instead of 2.1 s at any share, since a fixed bound would exceed the job's limit. [Restored later](removed-tests.md#a-last-review) |
 | `reclaimed_subtasks_return_only_once_the_cluster_has_capacity_for_them` | The policy changed: `reclaimed_subtasks_return_as_far_as_the_cluster_has_capacity_for_them`, and a new test bounds the repetitions |
 | `uninstall_deletes_the_agent_pods` | `upgrade_replaces_the_agent_pods_and_uninstall_deletes_them` |
 

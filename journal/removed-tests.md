@@ -15,3 +15,14 @@
 | Catch-up freshness (6faf2bd3) | 1 | An expected failure. `test_unread_age.py` checks the fix in the source reader, and [Guarantees](../docs/guarantees.md) keeps the limit for sources without `time` | None |
 | Hidden lag (edited in a3d0a340) | | 50 s in both histories is the documented rule: the partition ends 15 s before the latest, within the idle timeout of 30 s | None. It no longer asserts equal inputs, which only the former proof of a conflict needed |
 | Memory of a scan (edited in a3d0a340) | | The same bound of 200 kB, in a forked process. A scan that keeps its elements fails it with 2.1 MB | None |
+
+## A last review
+
+167 test functions of 90de64f5 no longer existed at 89097195. This page covers 85, and [the contracts](removed-tests-contracts.md) and [the promise check](promise-check-features.md) name all others but one.
+A reviewer who wrote none of the changes checked that one, and the two that were in doubt.
+
+| Removed | Finding |
+| --- | --- |
+| `rise_in_cost_adds_little_lateness_to_the_baseline` | An expected failure for seed 6. `test_random_incidents.py` now asserts the same limit for every seed, against the same baseline. Stricter |
+| `reclaimed_subtasks_return_only_once_the_cluster_has_capacity_for_them` | The old test left 3 of 8 slots idle beside a backlog, which [the manual](../docs/scheduling.md) no longer promises. Its successor has the same setup and end, and asserts exact sizes and also the number of rescales. The oscillation that the old rule prevented is bounded by `backlog_gets_the_free_slots_back_less_and_less_often_while_another_job_grows`. As strict |
+| `first_read_of_a_tiny_share_starts_soon` | Its successor allowed 3.5 s, and only under a rising limit. **Restored**, with 2.1 s at any share: the pause before a first read is random, and at most 2 s again. Under a limit that stays very low, each worker therefore makes one read beyond it |

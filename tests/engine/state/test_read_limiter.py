@@ -73,10 +73,15 @@ def test_higher_limit_shortens_a_pause_that_has_begun(clock):
     assert clock.now_s == pytest.approx(9, abs=0.1)
 
 
-def test_first_read_of_a_tiny_share_starts_once_the_limit_allows_it(clock):
-    """It is the smallest part of a prefetch of 3,000 workers, whose limit doubles every 1.5 s."""
-    with ReadLimiter(0.25, lambda: DownloadLimit(4 / 3000 * 2 ** (clock.now_s / 1.5))).acquire_permit(READ_BYTES):
-        assert clock.now_s < 3.5
+@pytest.mark.parametrize("concurrency", [4 / 3000, 1e-9])
+def test_first_read_of_a_tiny_share_starts_soon(clock, concurrency):
+    with ReadLimiter(0.25, lambda: DownloadLimit(concurrency)).acquire_permit(READ_BYTES):
+        assert clock.now_s < 2.1
+
+
+def test_first_reads_of_many_workers_do_not_start_together(clock):
+    waits_s = [run_reads(clock, ReadLimiter(1, lambda: DownloadLimit(1e-9)), 1, 1, 0) for _ in range(200)]
+    assert min(waits_s) < 0.5 < 1.5 < max(waits_s) < 2.1
 
 
 @pytest.mark.parametrize("latency_s", [0.02, 0.5])

@@ -16,7 +16,8 @@ from streamscale.storage.hedging import allow_hedging
 MAX_QUEUE_DELAY_S = 0.15
 MIN_WINDOW = 2
 # Assumed for the read before the first, so that the workers of a job do not all start at once.
-_MAX_INITIAL_READ_DURATION_S = 0.005
+_INITIAL_READ_DURATION_S = 0.005
+_MAX_INITIAL_IDLE_S = 2.0  # That assumption may be far too long, and no read has corrected it yet.
 _POLL_INTERVAL_S = 0.05
 
 
@@ -42,7 +43,8 @@ class ReadLimiter:
         self._min_duration_s = math.inf
         self._ended_at_s = time.monotonic()
         self._latest = self._completed = _Read(self._ended_at_s, 1.0, 0)
-        self._duration_s = random.Random().uniform(0, _MAX_INITIAL_READ_DURATION_S)  # of _completed
+        self._duration_s = _INITIAL_READ_DURATION_S  # of _completed
+        self._initial_idle_fraction = random.Random().random()
 
     @contextmanager
     def acquire_permit(self, size_bytes: float, request_count: int = 1) -> Iterator[None]:
@@ -79,5 +81,7 @@ class ReadLimiter:
         if sum([read.size for read in self._running]) >= concurrency:
             return math.inf
         idle_s = max(0.0, self._completed.size / concurrency - 1) * self._duration_s
+        if self._min_duration_s == math.inf:
+            idle_s = self._initial_idle_fraction * min(idle_s, _MAX_INITIAL_IDLE_S)
         spacing_s = self._latest.request_count / (self._weight * limit.request_rate)
         return max(self._ended_at_s + idle_s, self._latest.started_at_s + spacing_s) - now_s
