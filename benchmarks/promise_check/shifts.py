@@ -110,7 +110,7 @@ def install_random_shifts(min_interim_bytes=4 << 20):
             "streamscale.cluster.coordinator.shifting.deferral": {"ShiftDeferral._is_due": shorten_lead},
         },
         # The jobs' state is too small for an interim assignment to pay.
-        {"streamscale.cluster.coordinator.rescaling.interim": {"MIN_SUBTASK_BYTES": lambda _: min_interim_bytes}},
+        {"streamscale.cluster.coordinator.rescaling.interim": {"MIN_NODE_BYTES": lambda _: min_interim_bytes}},
     )
 
 

@@ -32,7 +32,7 @@ def interrupt_scale_ups():
 
     wrap_on_import(
         {
-            "streamscale.cluster.coordinator.rescaling.interim": {"MIN_SUBTASK_BYTES": lambda _: 0},
+            "streamscale.cluster.coordinator.rescaling.interim": {"MIN_NODE_BYTES": lambda _: 0},
             "streamscale.cluster.coordinator.rescaling.prefetch": {"PrefetchRounds.__init__": wrap_rounds},
         }
     )
@@ -78,7 +78,7 @@ def kill_worker_once():
     def wrap_keeping(function):
         return lambda *arguments: (function(*arguments), (directory / "kept").touch())
 
-    wrap_modules({"streamscale.cluster.coordinator.rescaling.interim": {"MIN_SUBTASK_BYTES": lambda _: 0}})
+    wrap_modules({"streamscale.cluster.coordinator.rescaling.interim": {"MIN_NODE_BYTES": lambda _: 0}})
     wrap_modules({f"streamscale.engine.state.{module}": {method: wrap_method}})
     wrap_modules({"streamscale.engine.state.loans": {"LoanBook.keep_key_groups": wrap_keeping}})
 

@@ -10,7 +10,7 @@ DEFAULT_LINK_BYTES_PER_S = 100e6
 # If a worker would send and receive more, new owners read from the checkpoint store. This bounds the copies that a
 # slow new owner holds in memory, and the old owners' time for encoding them.
 MAX_PEER_COPY_BYTES = 256 << 20
-# If no added subtask gets this much state, a scale-up's prefetch takes about as long as the additional switch to an
+# If no node receives this much state, a scale-up's prefetch takes about as long as the additional switch to an
 # interim assignment would delay it.
 MIN_INTERIM_BYTES = 128 << 20
 # The sender and the receiver each spend this CPU time.

@@ -121,7 +121,7 @@ def run_random_faults(seed, has_shifts=False):
     # Frequent snapshots make a paused coordinator write entries that were truncated.
     with (
         mock.patch.object(ShardObjects, "snapshot_interval", 3),
-        mock.patch.object(interim, "MIN_SUBTASK_BYTES", 0 if has_shifts else interim.MIN_SUBTASK_BYTES),
+        mock.patch.object(interim, "MIN_NODE_BYTES", 0 if has_shifts else interim.MIN_NODE_BYTES),
         # The job is too shallow for the usual lead.
         mock.patch.object(deferral, "_LEAD_EPOCH_COUNT", [3, 1, 1][seed % 3]),
     ):

@@ -89,7 +89,8 @@ class ShiftPlanner:
 
         epoch must directly follow a checkpoint.
         """
-        if not self._update_estimates(now_s):
+        # A backlog makes the workers busy before the epoch reaches them, even if no sample shows that yet.
+        if not ((may_shift := self._update_estimates(now_s)) or self._context.pacer.is_backlogged):
             return {}, []
         groups = [
             group
@@ -99,7 +100,8 @@ class ShiftPlanner:
         deferred_groups = self._deferral.defer_groups(epoch, groups, processed_epoch)
         if not self._source_groups.isdisjoint(deferred_groups):
             self.last_source_epoch = epoch
-        return self._shift_groups(epoch, set(groups).difference(deferred_groups), now_s), deferred_groups
+        due_groups = set(groups).difference(deferred_groups)
+        return self._shift_groups(epoch, due_groups, now_s) if may_shift else {}, deferred_groups
 
     def decide_deferred_shifts(
         self, processed_epoch: int, may_shift: bool, now_s: float
