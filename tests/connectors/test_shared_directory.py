@@ -105,6 +105,17 @@ def test_printed_command_accepts_only_the_directory_of_that_host(hosts):
     assert hosts.count_files("new") == 2
 
 
+def test_relative_path_that_resolves_elsewhere_on_another_host_is_refused(hosts, monkeypatch):
+    def publish_on_host(name):
+        hosts.select_host(name, name)
+        monkeypatch.chdir(hosts.directory / name)
+        hosts.publish_part(JsonLinesSink("output"))
+
+    publish_on_host("a")
+    with pytest.raises(RepairRequiredError, match="b/output, which on host 'b'"):
+        publish_on_host("b")
+
+
 HOST_JOB = """
 import socket
 socket.gethostname = lambda: open("host-name").read()

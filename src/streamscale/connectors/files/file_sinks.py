@@ -46,7 +46,7 @@ class FileSink(AtomicSink):
             self.buffers_output, self.accepts_other_part_indexes = True, False
         else:
             self._directory = resolve_directory(directory)
-        self._shared_directory = None if is_s3_url(directory) else SharedDirectory(resolve_directory(directory))
+        self._shared_directory = None if is_s3_url(directory) else SharedDirectory(directory)
         self._suffix = suffix
         self._cursors: dict[tuple[str, tuple[str, ...]], FileCursors] = {}  # by owner and current term ID
         self._kept_files: dict[tuple[str, ...], KeptFiles] = {}  # by prefix, current term ID and kept term IDs

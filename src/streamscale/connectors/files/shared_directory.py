@@ -13,14 +13,17 @@ from streamscale.api.connectors import OutputPart
 from streamscale.api.context import get_context
 from streamscale.api.sink_repair import REPLACED_PREFIX, RepairRequiredError, format_rewind_command, list_rewind_names
 from streamscale.connectors.files.directory_attributes import DirectoryAttributes
+from streamscale.connectors.files.directory_paths import resolve_directory
 from streamscale.storage.base import ObjectNotFoundError
 from streamscale.storage.durable_files import create_directory, sync_directory
 from streamscale.storage.factory import open_store
 
 
 class SharedDirectory:
-    def __init__(self, directory: Path) -> None:
-        self._directory, self._attributes = directory, DirectoryAttributes(directory)
+    def __init__(self, directory: str | Path) -> None:
+        # A relative path resolves elsewhere on a host that lacks the working directory of `submit`.
+        self._configured_path, self._directory = Path(directory), resolve_directory(directory)
+        self._attributes = DirectoryAttributes(self._directory)
         self._marker_names: dict[str, str] = {}  # by owner, once this process has verified the directory
 
     def verify_sharing(self, part: OutputPart) -> None:
@@ -39,7 +42,7 @@ class SharedDirectory:
     def _claim_directory(self, owner: str, host_name: str) -> str:
         """Return the name of the first host that has written to the directory."""
         store = open_store(get_context().store_url)
-        path = f"directories/{owner}+{xxhash.xxh3_64_hexdigest(bytes(self._directory))}"
+        path = f"directories/{owner}+{xxhash.xxh3_64_hexdigest(bytes(self._configured_path))}"
         with suppress(ObjectNotFoundError):
             return store.get(path).decode()
         self._write_marker(name := _format_marker_name(owner, host_name))
