@@ -105,11 +105,11 @@ class WorkerHarness:
             owners[group] = np.array(self.random.choices(range(count), k=self.graph.key_group_count), "<u2").tobytes()
         return Assignment(self.generation, placement, owners)
 
-    def deploy(self, assignment):
+    def deploy(self, assignment, **fields):
         self.attempt, self.assignment, self.epoch = self.attempt + 1, assignment, self.committed_epoch
         self._stop_unused_workers()
         for slot in sorted(assignment.get_slots()):
-            self._deploy_worker(slot)
+            self._deploy_worker(slot, **fields)
 
     def kill_worker(self, slot):
         self.workers.pop(slot)[1].close_stores()
@@ -220,7 +220,7 @@ class WorkerHarness:
         for slot in self.workers.keys() - self.assignment.get_slots():
             self.kill_worker(slot)
 
-    def _deploy_worker(self, slot):
+    def _deploy_worker(self, slot, **fields):
         if slot not in self.workers:
             environment = WorkerEnvironment(
                 self.build_job(),
@@ -252,6 +252,7 @@ class WorkerHarness:
             variables={},
             partition_states={source: dict(states) for source, states in self.partition_states.items()},
             checkpoint_attempt=self.checkpoint_attempt,
+            **fields,
         )
         self.links["coordinator", str(slot.index)].append(deploy)
 

@@ -86,6 +86,8 @@ class Deploy(Message):
     submitted_files: SubmittedFiles = {}
     download_limit: DownloadLimit = DownloadLimit()
     checkpoint_attempt: int = 0  # that wrote the checkpoint. Its workers may not have received the Commit.
+    # As moves from the owners in assignment. Those with state have not moved since the checkpoint. Other loans end.
+    continued_loans: Shift = {}
 
 
 class EpochWatermark(msgspec.Struct, frozen=True, array_like=True):
@@ -453,6 +455,10 @@ class EpochAbandoned(Message):
     reason: str
 
 
+class LoansLost(Message):
+    """The worker has not started the attempt, because it lacks the state of one of Deploy.continued_loans."""
+
+
 class Failed(Message):
     """The attempt cannot continue. The agent also sends it when a worker exits, hangs or exhausts memory."""
 
@@ -486,5 +492,6 @@ WorkerEvent = (
     | Stalled
     | PeerUnreachable
     | EpochAbandoned
+    | LoansLost
     | Failed
 )

@@ -14,7 +14,7 @@ from tests.cluster.coordinator.simulation.faults import run_random_faults
 
 def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
     counts, start_epoch, abort = Counter(), Attempt._start_epoch, Rescale.abort
-    decide_shifts = ShiftPlanner.decide_deferred_shifts
+    decide_shifts, resume_from = ShiftPlanner.decide_deferred_shifts, ShiftPlanner.resume_from
 
     def count_shifts(attempt, now_s):
         kept_loans = attempt.shifts.rescale and attempt.shifts.rescale.get_kept_loans()
@@ -31,6 +31,11 @@ def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
             counts["decision without a move"] += not arguments[1]
             yield recipients, decision
 
+    def count_continued_loans(*arguments):
+        shift = resume_from(*arguments)
+        counts.update(f"{group} through a rollback" for group in shift)
+        return shift
+
     def count_aborts(rescale, *arguments):
         counts["abort after an interim assignment"] += bool(rescale._interim_generation)
         abort(rescale, *arguments)
@@ -38,6 +43,7 @@ def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
     monkeypatch.setattr(Attempt, "_start_epoch", count_shifts)
     monkeypatch.setattr(Rescale, "abort", count_aborts)
     monkeypatch.setattr(ShiftPlanner, "decide_deferred_shifts", count_decisions)
+    monkeypatch.setattr(ShiftPlanner, "resume_from", count_continued_loans)
     for seed in range(1000, 1060):
         print(f"seed {seed}")
         run_random_faults(seed, has_shifts=True)
@@ -51,6 +57,8 @@ def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
         "deferred events",
         "deferred count",
         "decision without a move",
+        "count through a rollback",
+        "events through a rollback",
         "kept loans",
         "handovers by a borrower",
         "abort after an interim assignment",

@@ -36,6 +36,8 @@ class StoreCluster:
         self.shift_probability = 0.0  # of each key group, after a checkpoint
         self.copying_workers = set()  # those that download all values of their loans
         self.remote_value_count = 0  # that borrowers have read
+        self.moved_epochs = np.zeros(KEY_GROUP_COUNT, int)  # the checkpoint after which each last moved in a shift
+        self.continued_loan_count = 0
         self.epoch = 0
         self.uses_patches = False  # whether payloads are PatchedValues that change by small edits
         self.object_indexes = itertools.count()
@@ -56,6 +58,7 @@ class StoreCluster:
     def replace_store(self, worker):
         self.stores[worker].close()
         self.stores[worker] = self.create_store(worker)
+        self.moved_epochs[(self.owners == worker) | (self.borrowers == worker)] = np.iinfo(int).max
 
     def replace_all_stores(self):
         for worker in range(WORKER_COUNT):
@@ -151,12 +154,20 @@ class StoreCluster:
             if path.name not in live_paths and self.last_epochs.get(path.name, 0) <= self.committed[0]:
                 path.unlink()
 
-    def restore(self, owners, lazy=True):
-        self.epoch, expected, _ = self.committed
-        self.committed, self.borrowers[:] = (self.epoch, expected, owners), NO_BORROWER
+    def restore(self, owners, lazy=True, continues_loans=False):
+        self.epoch, expected, committed_owners = self.committed
+        is_continued = (self.moved_epochs < self.epoch) & (owners == self.owners) & (self.borrowers != NO_BORROWER)
+        is_continued &= continues_loans and committed_owners is self.owners
+        self.borrowers = np.where(is_continued, self.borrowers, NO_BORROWER)
+        self.committed, self.moved_epochs[:] = (self.epoch, expected, owners), 0
         self.expected, self.owners, self.uncommitted = dict(expected), owners, []
         for worker, store in enumerate(self.stores):
-            store.restore(self.epoch, owners == worker, self.catalog.select_segments("count", owners == worker), lazy)
+            owned, held = owners == worker, np.where(is_continued, self.borrowers, owners) == worker
+            if not store.can_continue_loans(self.epoch, owned, held):
+                assert self.disk_bytes < 1 << 20, "only a full disk deletes the values that a rollback needs"
+                return self.restore(owners, lazy)
+            store.restore(self.epoch, owned, self.catalog.select_segments("count", owned), lazy, held)
+        self.continued_loan_count += int(is_continued.sum())
 
     def prefetch(self, owners, after_epoch=0):
         epoch = self.committed[0]
@@ -223,6 +234,7 @@ class StoreCluster:
                 messages.append((borrow, store.lend_key_groups(lent), lender))
         for function, *arguments in messages:
             function(*arguments)
+        self.moved_epochs[borrowers != self.borrowers] = self.epoch
         self.borrowers = borrowers.copy()
 
     def read_lent_values(self, store, field_name, rows):

@@ -41,11 +41,13 @@ def fail_attempt(cluster):
     random = cluster.random
     cluster.run_epoch(random.choice(300, 20, replace=False), rewrite_fraction=0.5, delete_fraction=0.2)
     cluster.commit(random.integers(3), notify=False)
-    for store in cluster.stores if cluster.epoch % 2 else ():  # as for a Deploy with their checkpoint_attempt
+    is_announced = cluster.epoch % 3 > 0
+    for store in cluster.stores if is_announced else ():  # as for a Deploy with their checkpoint_attempt
         store.commit(cluster.committed[0])
     if random.random() < 0.6:
         cluster.replace_store(random.integers(WORKER_COUNT))
-    cluster.restore(draw_owners(cluster) if random.random() < 0.5 else cluster.committed[2], random.random() < 0.8)
+    owners = draw_owners(cluster) if random.random() < 0.5 else cluster.committed[2]
+    cluster.restore(owners, random.random() < 0.8, continues_loans=is_announced)
 
 
 def rescale_cluster(cluster, workload, skips_prefetch):
@@ -141,6 +143,28 @@ def test_random_history_with_loans_matches_a_dictionary(cluster, monkeypatch):
     options = {"rewrite_fraction": random.choice([0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
     run_history(cluster, (random.choice([30, 200]), options), may_skip_prefetch=random.random() < 0.5)
     assert cluster.remote_value_count > 0
+
+
+@pytest.mark.parametrize("cluster", range(300, 306), indirect=True)
+def test_random_rollbacks_with_continued_loans_match_a_dictionary(cluster, monkeypatch):
+    random = cluster.random
+    if random.random() < 0.3:
+        use_patches(cluster, monkeypatch)
+    elif random.random() < 0.3:
+        cluster.limit_disk(90_000)
+    cluster.upload_probability, cluster.shift_probability = 0.6, random.choice([0.1, 0.2])
+    options = {"rewrite_fraction": random.choice([0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
+    workload = random.choice([30, 200]), options
+    cluster.run_checkpoint(range(300))
+    for _ in range(15):
+        run_checkpoints(cluster, workload, random.integers(6))
+        fail_attempt(cluster) if random.random() < 0.85 else rescale_cluster(cluster, workload, False)
+        cluster.collect_garbage()
+        cluster.verify_state(random.choice([100, 1000]))
+    cluster.replace_all_stores()
+    cluster.restore(draw_owners(cluster))
+    cluster.verify_state()
+    assert cluster.continued_loan_count > 0 or cluster.disk_bytes == 90_000
 
 
 def run_history(cluster, workload, may_skip_prefetch):

@@ -40,11 +40,22 @@ class RandomShifts:
     def __init__(self, harness):
         self.harness, self.random = harness, np.random.default_rng(harness.random.randrange(1000))
         self.counts = Counter()
-        self.start_attempt()
+        self.context = SimpleNamespace(record=SimpleNamespace(graph=harness.graph))
+        self.create_planner(harness.assignment)
 
-    def start_attempt(self):
-        context = SimpleNamespace(record=SimpleNamespace(graph=self.harness.graph), attempt=self.harness.attempt)
-        self.planner = ShiftPlanner(context, self.harness.assignment, 0.0)
+    def roll_back(self, assignment):
+        """assignment is that of the last commit."""
+        harness, history = self.harness, self.context.shift_history
+        survivors = set(harness.workers) if history.assignment is assignment else set()
+        self.create_planner(assignment)
+        continued_loans = self.planner.resume_from(history, survivors, harness.committed_epoch, 0.0)
+        harness.deploy(assignment, continued_loans=continued_loans)
+        self.context.attempt = harness.attempt
+        self.counts.update(f"continued {group}" for group in continued_loans)
+
+    def create_planner(self, assignment):
+        self.context.attempt = self.harness.attempt
+        self.planner = ShiftPlanner(self.context, assignment, 0.0)
         self.planner._log_moves = lambda now_s: None
         self.planner._update_estimates = lambda now_s: True
         self.planner._balance_groups = lambda groups: {
@@ -154,8 +165,7 @@ def test_output_with_shifts_equals_that_of_one_worker(start_workers, monkeypatch
         if action in ("abort", "kill"):
             harness.run_steps(harness.random.randrange(400))
             harness.kill_worker(harness.random.choice(list(harness.workers)))
-            harness.deploy(old)
-            shifts.start_attempt()
+            shifts.roll_back(old)
         harness.checkpoint(get_watermark_ms(harness))
 
     assert run_to_end(harness) == expected
@@ -184,10 +194,61 @@ def test_output_with_subtasks_that_keep_their_loans_equals_that_of_one_worker(st
     assert run_to_end(harness) == expected
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_output_with_loans_that_continue_through_rollbacks_equals_that_of_one_worker(start_workers, seed):
+    expected = run_to_end(start_workers(build_job, parallelism=1))
+    harness = start_workers(build_job, range(3, 7), seed)
+    harness.checkpoint(get_watermark_ms(harness))
+    shifts = RandomShifts(harness)
+    while harness.epoch < EPOCH_COUNT:
+        shifts.shift()
+        harness.checkpoint(get_watermark_ms(harness), is_announced=(is_announced := harness.random.random() < 0.7))
+        if is_announced:
+            shifts.shift()
+        for _ in range(harness.random.randint(1, 2)):
+            if harness.random.random() < 0.7:
+                harness.kill_worker(harness.random.choice(list(harness.workers)))
+            shifts.roll_back(harness.assignment)
+        harness.checkpoint(get_watermark_ms(harness))
+
+    assert run_to_end(harness) == expected
+    assert not any(isinstance(event, protocol.LoansLost) for event in harness.events)
+    assert {"continued values", "continued lists"} <= shifts.counts.keys()
+
+
 def build_list_job():
     job = Job("job", key_groups=16)
     job.source("values", base.build_source(3, int)).process("lists", append_value, state=list[int]).sink("sink")
     return job
+
+
+def test_rollback_with_continued_loans_reads_nothing_from_the_checkpoint_store(start_workers, monkeypatch):
+    expected = run_to_end(start_workers(build_list_job, parallelism=1))
+    harness = start_workers(build_list_job, parallelism=2)
+    harness.checkpoint(get_watermark_ms(harness))
+    (shifts := RandomShifts(harness)).shift()
+    harness.checkpoint(get_watermark_ms(harness))
+    monkeypatch.setattr(harness.store, "get_ranges", None)
+    shifts.roll_back(harness.assignment)
+    assert run_to_end(harness) == expected
+    assert shifts.counts["continued lists"]
+
+
+def test_worker_that_lacks_a_continued_loan_reports_it_and_keeps_its_stores(start_workers):
+    expected = run_to_end(start_workers(build_list_job, parallelism=1))
+    harness = start_workers(build_list_job, parallelism=2)
+    harness.checkpoint(get_watermark_ms(harness))
+    (shifts := RandomShifts(harness)).shift()
+    harness.checkpoint(get_watermark_ms(harness))
+    (_, intact), (_, emptied) = harness.workers.values()
+    stores = dict(intact.stores)
+    emptied.close_stores()
+    shifts.roll_back(harness.assignment)
+    harness.run_until(lambda: harness.get_events(protocol.LoansLost))
+
+    harness.deploy(harness.assignment)
+    assert run_to_end(harness) == expected
+    assert intact.stores == stores
 
 
 def test_lender_that_missed_the_last_commit_loads_only_the_changes_of_its_borrowers(start_workers, monkeypatch):

@@ -42,7 +42,7 @@ class Attempt:
     """Create it once the attempt is committed and all of its workers listen."""
 
     def __init__(self, context: JobContext, previous: PreviousAttempt, lazy_restore: bool, now_s: float) -> None:
-        committed = context.committed
+        committed, history = context.committed, context.shift_history
         self.assignment = context.deployment.assignment  # of the latest epoch
         self.epochs = EpochTracker(context.record.graph, committed, now_s)
         self.shifts = ShiftPlanner(context, self.assignment, now_s)
@@ -78,6 +78,9 @@ class Attempt:
         parts = distribute_parts(committed.unpublished, context.record.graph, self.assignment.placement)
         deploy = build_deploy(context, self.assignment, self.epochs.partitions)
         deploy.lazy_restore = lazy_restore
+        if history:
+            holders = previous.list_loan_holders(context.workers, history)
+            deploy.continued_loans = self.shifts.resume_from(history, holders, committed.epoch, now_s)
         self._deployer: Deployer | None = Deployer(context, deploy, parts)  # until the first checkpoint
         self._deployer.deploy_workers(previous)
         self._publications.add_parts(parts)

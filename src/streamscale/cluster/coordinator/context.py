@@ -13,6 +13,7 @@ from streamscale.cluster.coordinator.instructions import Instructions
 from streamscale.cluster.coordinator.measurements import JobMeasurements
 from streamscale.cluster.coordinator.nodes import NodeTable
 from streamscale.cluster.coordinator.rescaling.download_pacing import DownloadPacer
+from streamscale.cluster.coordinator.shifting.history import ShiftHistory
 from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.cluster.recent_events import RecentEvents
 from streamscale.cluster.records import JobEvent, JobRecord, RescaleRequest, get_bounds
@@ -51,6 +52,7 @@ class JobContext:
         self.unlogged_receipts: dict[str, SinkReceipt] = {}  # by sink; the next commit includes them
         self.workers = WorkerSet(record.name, nodes, instructions)
         self.pacer = EpochPacer()
+        self.shift_history: ShiftHistory | None = None  # of the latest attempt, unless its loans cannot continue
         self.download_pacer = DownloadPacer(self.workers)
         self.measurements = JobMeasurements({}, self.committed.checkpoint_time_s)
         self._restore_state_bytes()

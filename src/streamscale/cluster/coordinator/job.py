@@ -96,6 +96,7 @@ class JobMachine:
         if _get_attempt_settings(record) != _get_attempt_settings(previous) or self._get_graph() != previous_graph:
             self._retries.reset_backoff()
             context.pacer.bounds.forget_failures()
+            context.shift_history = None
             self._drain_attempt("the job's code or configuration changed", now_s)
         if record.variables != previous.variables and isinstance(self.state, WithAttempt):
             command = protocol.SetVariables(context.attempt, record.variables)
@@ -161,7 +162,7 @@ class JobMachine:
 
     def handle_internal_error(self, reason: str, now_s: float) -> float:
         """Start over from the log after an exception, as a new coordinator would. Return the time of the retry."""
-        self.state, self._planner, self._drain = Waiting(), None, None
+        self.state, self._planner, self._drain, self.context.shift_history = Waiting(), None, None, None
         self._outcomes.close_lag_window(now_s)
         end_orphaned_rescale(self.context, reason, now_s)
         if request := self.context.get_new_request():
@@ -316,6 +317,9 @@ class JobMachine:
             case protocol.EpochAbandoned(reason=reason), WithAttempt():
                 self.context.pacer.shrink_epochs()
                 self._apply_event(AttemptEnded(f"{reason}; retrying with smaller epochs", is_failure=False), now_s)
+            case protocol.LoansLost(), WithAttempt():
+                self.context.shift_history = None
+                self._apply_event(AttemptEnded("a worker lacks the state of its loans", is_failure=False), now_s)
             case protocol.Failed() as failure, _ if slot in self.context.workers:
                 self._handle_failure(slot, failure, now_s)
 
@@ -335,6 +339,8 @@ class JobMachine:
 
     def _handle_failure(self, slot: Slot, failure: protocol.Failed, now_s: float) -> None:
         had_attempt, was_placing = isinstance(self.state, WithAttempt), isinstance(self.state, Placing)
+        if failure.is_persistent:  # The worker has discarded its state.
+            self.context.shift_history = None
         self.context.measurements.memory.record_exit(slot.node_id, failure.worker_memory_bytes, now_s)
         self.context.measurements.memory.update_reservation(self._get_node_ids(), now_s)
         if self._handle_lost_workers({slot}, failure.reason, now_s) or was_placing:

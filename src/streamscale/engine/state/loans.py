@@ -2,7 +2,7 @@
 
 A loan starts and ends directly after a checkpoint. The borrower gets the rows, reads each value from the lender when
 it first needs it, and writes the key group's segments. It returns only what it has changed. Every change to the table
-is in the undo log, so a rollback to a checkpoint also returns to the loans of that checkpoint.
+is in the undo log, so a rollback to a checkpoint also returns to the loans of that checkpoint, which may continue.
 """
 
 from typing import NamedTuple
@@ -208,25 +208,35 @@ class LoanBook:
     def forget_copies(self, key_groups: KeyGroupMask) -> None:
         self._returned_epochs[key_groups], self._retained_commit_counts[key_groups] = _NONE, 0
 
-    def roll_back(self, epoch: int, known_epoch: int) -> tuple[Epochs, KeyGroupMask]:
-        """End all loans. Return lent_epochs as of the checkpoint at epoch, and the copies that cannot be trusted.
+    def has_loans(self, epoch: int, lent: KeyGroupMask, borrowed: KeyGroupMask) -> bool:
+        """Return whether all of these loans began before the checkpoint at epoch, and have not ended."""
+        start_epochs = np.concatenate([self.lent_epochs[lent], self.borrowed_epochs[borrowed]])
+        return bool(((start_epochs != _NONE) & (start_epochs < epoch)).all())
 
-        known_epoch is the last commit that was announced here. What a later loan moved may be from another attempt.
+    def roll_back(
+        self, epoch: int, known_epoch: int, continued: KeyGroupMask, retainable: KeyGroupMask
+    ) -> tuple[Epochs, KeyGroupMask]:
+        """End all loans but those of continued. The foreign key groups of retainable remain as outdated copies.
+
+        Return lent_epochs as of the checkpoint at epoch, and the copies that cannot be trusted. known_epoch is the
+        last commit that was announced here. What a later loan moved may be from another attempt.
         """
-        is_uncertain = np.zeros(len(self.lent_epochs), bool)
+        is_uncertain, is_ended = np.zeros(len(self.lent_epochs), bool), ~continued
         for each in reversed(self._uncommitted):
             if each.epoch >= epoch:
                 self.lent_epochs[each.key_groups] = each.previous_lent_epochs
             elif each.epoch > known_epoch:
                 is_uncertain[each.key_groups] = True
-        lent_epochs, everything = self.lent_epochs.copy(), np.ones_like(is_uncertain)
+        lent_epochs, is_retained = self.lent_epochs.copy(), self.get_foreign_key_groups() & retainable & is_ended
         self._uncommitted = []
-        for epochs in (self.lent_epochs, self.borrowed_epochs, self._transfer_epochs, self._restricted_until_epochs):
-            epochs[:] = _NONE
-        self.forget_copies(everything)
-        self.awaits_restore[:] = False
+        for epochs in (self.lent_epochs, self.borrowed_epochs, self._transfer_epochs):
+            epochs[is_ended] = _NONE
+        self._restricted_until_epochs[:] = _NONE  # The rollback abandons all compactions.
+        self.forget_copies(~is_retained)
+        self._returned_epochs[is_retained] = epoch
+        self.awaits_restore &= continued
         for value_log in self._table.value_logs.values():
-            value_log.lent.remove_key_groups(everything)
+            value_log.lent.remove_key_groups(is_ended)
         return lent_epochs, is_uncertain
 
     def read_lent_values(self, field_name: str, rows: Rows) -> list[bytes]:

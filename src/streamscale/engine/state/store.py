@@ -93,10 +93,18 @@ class StateStore(StateAccess):
             self._steps.run_task(self._drop_key_groups(expired))
         self._steps.delete_unused_files()
 
-    def restore(self, epoch: int, owned: KeyGroupMask, segments: list[SegmentRef], lazy: bool) -> None:
+    def can_continue_loans(self, epoch: int, owned: KeyGroupMask, held: KeyGroupMask) -> bool:
+        """Return whether restore may get these arguments."""
+        is_intact = self._committed_epoch == epoch and self._can_roll_back(epoch)
+        return not (owned ^ held).any() or (is_intact and self._loans.has_loans(epoch, owned & ~held, held & ~owned))
+
+    def restore(
+        self, epoch: int, owned: KeyGroupMask, segments: list[SegmentRef], lazy: bool, held: KeyGroupMask | None = None
+    ) -> None:
         """Return to the committed checkpoint at epoch, loading only the key groups without a valid local copy.
 
-        It ends all loans. A lent key group loads only the segments of its borrower.
+        The loans by which held differs from owned continue, and load nothing. Any other lent key group loads only the
+        segments of its borrower.
 
         If lazy, return at once. The first access waits for the rows, and values are read on demand until poll() has
         downloaded them.
@@ -106,28 +114,30 @@ class StateStore(StateAccess):
         self._loan_downloader.cancel_copies()
         self._is_downloading = False
         self._discard_fetched_values(math.inf)
+        held = owned if held is None else held
+        continued, retainable = owned ^ held, ~owned & self._can_roll_back(epoch)
         self._roll_back_table(epoch)
         self._drop_tasks, self._export_gap_epochs[:] = [], _NEVER
-        lent_epochs, is_uncertain = self._loans.roll_back(epoch, self._committed_epoch)
+        lent_epochs, is_uncertain = self._loans.roll_back(epoch, self._committed_epoch, continued, retainable)
         live_segments = SegmentCatalog(segments).select_live_masks(self._operator, owned)
         kept = owned & self._find_valid_key_groups(epoch, live_segments) & ~is_uncertain
         for segment, live in live_segments:
             if segment.info.since_epoch == 0:  # The borrower's base lacks the tombstones that the copy needs.
                 kept &= ~(live & (lent_epochs > 0) & (lent_epochs < segment.info.epoch))
-        copy_epochs = kept * np.where(lent_epochs > 0, lent_epochs, _NEVER)
+        kept |= owned & continued
+        copy_epochs = kept * np.where((lent_epochs > 0) & ~continued, lent_epochs, _NEVER)
         self._epoch = self._committed_epoch = epoch
         self.prefetched_epoch, self.prefetched_bytes = None, 0
         self._owned[:], self._acquired_epochs[:] = False, _NEVER
         self._acquire_key_groups(copy_epochs == _NEVER, epoch)
-        self._writer = CheckpointWriter(self._operator, self._table, self._background)
-        self._writer.planner.record_loaded(live_segments)
+        self._replace_writer(epoch, live_segments, continued)
 
-        self._steps.run_task(self._loader.drop_key_groups(~kept))
+        self._steps.run_task(self._loader.drop_key_groups(~(kept | self._loans.get_foreign_key_groups())))
         self._steps.delete_unused_files()
         missing = [(segment, live & (copy_epochs < segment.info.epoch)) for segment, live in live_segments]
         missing = [(segment, key_groups) for segment, key_groups in missing if key_groups.any()]
-        self._owned |= owned
-        self._steps.restore_task = self._load_restored_rows(owned.copy(), epoch, missing)
+        self._owned[:] = held
+        self._steps.restore_task = self._load_restored_rows(owned & held, epoch, missing)
         self._steps.run_step()  # starts the reads
         if not lazy:
             self._steps.finish_restore()
@@ -245,6 +255,11 @@ class StateStore(StateAccess):
             self._loan_downloader.add_key_groups(borrowed)
             self._wake()
 
+    def replace_lender(self, lender: Lender) -> None:
+        """Call it for each lender of the loans that a restore has continued."""
+        for value_log in self._table.value_logs.values():
+            value_log.replace_lender(lender)
+
     def count_uncopied_bytes(self) -> int:
         """Return what the downloads of loans with copies_values have yet to cover."""
         return self._loan_downloader.count_remaining_bytes()
@@ -288,15 +303,27 @@ class StateStore(StateAccess):
         if self._is_downloading:
             self._background.start_restore(self._table.count_remote_bytes())
 
+    def _replace_writer(
+        self, epoch: int, segments: list[tuple[SegmentRef, KeyGroupMask]], continued: KeyGroupMask
+    ) -> None:
+        """segments do not tell how far each copy of a loan has been purged. Its last committed base here does."""
+        self._writer.planner.advance_purged_epochs(epoch)
+        purged_epochs = self._writer.planner.purged_epochs[continued]
+        self._writer = CheckpointWriter(self._operator, self._table, self._background)
+        self._writer.planner.record_loaded(segments)
+        self._writer.planner.set_chain_epochs(continued, purged_epochs, purged_epochs)
+
+    def _can_roll_back(self, epoch: int) -> bool:
+        return all(value_log.min_rollback_epoch <= epoch for value_log in self._table.value_logs.values())
+
     def _roll_back_table(self, epoch: int) -> None:
         """Undo the changes after epoch or, if their previous values were deleted, invalidate every key group."""
-        value_logs = self._table.value_logs.values()
-        if all(value_log.min_rollback_epoch <= epoch for value_log in value_logs):
+        if self._can_roll_back(epoch):
             self._undo_log.roll_back(epoch)
         else:
             self._undo_log.clear(epoch)
             self._acquired_epochs[:] = _NEVER
-        for value_log in value_logs:
+        for value_log in self._table.value_logs.values():
             value_log.min_rollback_epoch = 0
 
     def _find_valid_key_groups(self, epoch: int, committed: list[tuple[SegmentRef, KeyGroupMask]]) -> KeyGroupMask:

@@ -107,6 +107,10 @@ class ValueLog:
         locations = references["location"] & OFFSET_MASK | file.file_id << OFFSET_BITS
         np.copyto(references["location"], np.where(is_local, previous["location"], locations), where=is_lent)
 
+    def replace_lender(self, lender: Lender) -> None:
+        if file := self._borrowed_files.get(lender.address):
+            file.lender = lender
+
     def request_borrowed_values(self, rows: Rows, references: Records) -> list[Future[None]]:
         """Start to copy the values of distinct rows that are still at a lender. Return the copies that cover them."""
         completions, file_ids = [], references["location"] >> OFFSET_BITS

@@ -25,6 +25,7 @@ from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.next_generation import NextGeneration
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.engine.worker.polls import has_new_input
+from streamscale.engine.worker.restores import restore_store
 from streamscale.engine.worker.shifts import Shifter
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
@@ -85,6 +86,7 @@ class Attempt:
         self._shifted_plan: WorkerPlan  # of the latest epoch that has its tasks
         self._deferred_epochs = DeferredEpochs()
         self._activate_plan(WorkerPlan(job, graph, environment.slot, deploy.assignment, dict(deploy.addresses)))
+        self._shifted_plan = plan = self.plan.apply_shift(deploy.continued_loans)
         environment.open_links(self.plan.get_peer_addresses(), 0.0)
         environment.setups.start_setups(self.plan.operators)
 
@@ -92,7 +94,7 @@ class Attempt:
         self.readers: dict[int, SourceReader] = {}
         sources, sinks = {}, {}
         for index, vertex in enumerate(job.vertices):
-            name, operator, owned = vertex.spec.name, vertex.implementation, self.plan.get_owned_key_groups(index)
+            name, operator, owned = vertex.spec.name, vertex.implementation, plan.get_owned_key_groups(index)
             if isinstance(operator, Source):
                 sources[name] = operator
                 names, offsets = deploy.partitions.get(name, []), deploy.offsets.get(name, {})
@@ -103,8 +105,7 @@ class Attempt:
                 if operator.connector is not None:
                     sinks[name] = operator.connector
             elif vertex.spec.is_stateful and (index in self.plan.operators or index in environment.stores):
-                segments = [segment for segment in deploy.segments if segment.info.operator == name]
-                environment.open_store(index).restore(deploy.epoch, owned, segments, deploy.lazy_restore)
+                restore_store(environment, deploy, plan, index)
         self._uploader = Uploader(job.name, environment.object_store, environment.emit, report_progress)
         publishers = {
             name: Publisher(

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Collection, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from streamscale.api.job import Job
@@ -13,6 +14,7 @@ from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.publishing.publisher import Repetition
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.layout import Rows
+from streamscale.engine.state.lent_values import Lender
 from streamscale.engine.state.preloading import PreloadingReader
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.memory import MemoryBudget
@@ -75,6 +77,9 @@ class WorkerEnvironment:
         self._download_limit = limit
         for store in self.stores.values():
             store.limit_downloads(limit)
+
+    def create_lender(self, attempt: int, address: str, operator_index: int) -> Lender:
+        return Lender(address, partial(self.read_borrowed_values, attempt, address, operator_index))
 
     def read_lent_values(self, operator_index: int, field_name: str, rows: Rows) -> list[bytes]:
         """Any thread may call it."""

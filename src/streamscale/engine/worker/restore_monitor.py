@@ -14,7 +14,7 @@ class RestoreMonitor:
         self._attempt = attempt
         self._started_at_s = time.monotonic()
         self._initial_hit_bytes = environment.preloading_reader.hit_bytes
-        self._has_rows = self._is_complete = False
+        self._has_restored = self._has_rows = self._is_complete = False
 
     def report_progress(self) -> None:
         if self._is_complete or any(store.is_loading for store in self._environment.stores.values()):
@@ -22,7 +22,9 @@ class RestoreMonitor:
         self._is_complete = not any(store.is_downloading for store in self._environment.stores.values())
         counts = self._environment.segment_reader.counts
         preloaded_bytes = self._environment.preloading_reader.hit_bytes - self._initial_hit_bytes
-        if (counts.read_bytes or preloaded_bytes) and (self._is_complete or not self._has_rows):
+        # A download that an earlier attempt began may not have read anything in this one yet.
+        self._has_restored |= bool(counts.read_bytes or preloaded_bytes or not self._is_complete)
+        if self._has_restored and (self._is_complete or not self._has_rows):
             duration_s = time.monotonic() - self._started_at_s
             self._environment.emit(
                 RestoreProgress(

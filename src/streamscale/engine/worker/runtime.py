@@ -16,6 +16,7 @@ from streamscale.engine.worker.epoch_guard import EpochOverrun
 from streamscale.engine.worker.failures import describe_failure
 from streamscale.engine.worker.output_capture import take_printed_lines
 from streamscale.engine.worker.restore_monitor import RestoreMonitor
+from streamscale.engine.worker.restores import LostLoansError
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.engine.worker.work_timer import WorkTimer
 from streamscale.protocol.deploy_bases import DeployBases
@@ -28,6 +29,7 @@ from streamscale.protocol.worker import (
     Failed,
     FlushSinks,
     LimitDownloads,
+    LoansLost,
     MetricsReport,
     PollSources,
     Prefetch,
@@ -77,6 +79,8 @@ class WorkerRuntime:
                     self._environment.emit(DeployRequest(message.attempt))
             elif message.attempt == self._attempt_number and self._attempt is not None:
                 self._dispatch_message(self._attempt, message)
+        except LostLoansError:
+            self._environment.emit(LoansLost(self._attempt_number))
         except (Exception, SystemExit) as error:
             self._fail_attempt(error)
 

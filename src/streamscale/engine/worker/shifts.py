@@ -3,7 +3,6 @@
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
-from functools import partial
 
 import numpy as np
 
@@ -11,7 +10,6 @@ from streamscale.engine.exchange.messages import Transfer
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.sources.operator import SourceReader
-from streamscale.engine.state.lent_values import Lender
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.plan import WorkerPlan
@@ -72,9 +70,9 @@ class Shifter:
                 store.accept_return(transfer.returned)
             returned_at_s = time.monotonic()
             if store and transfer.loan:
-                read_values = partial(environment.read_borrowed_values, command.attempt, transfer.sender, index)
+                lender = environment.create_lender(command.attempt, transfer.sender, index)
                 is_empty = not task.epoch.plan.operators[index].assigned.any()
-                store.borrow_key_groups(transfer.loan, Lender(transfer.sender, read_values), copies_values=is_empty)
+                store.borrow_key_groups(transfer.loan, lender, copies_values=is_empty)
             self._record_times(task, start_s, returned_at_s)
         self._tasks.forget_value_reads(index)
         self._reset_counts(index)

@@ -225,21 +225,26 @@ class ModelWorker:
                 self.handle_command(early_command)
 
     def _deploy(self, deploy):
-        local = set(self._list_owned("count")) - self._shifted_epochs.keys() if self._assignment else []
+        owned, held = (set(each("count") if self._assignment else ()) for each in (self._list_owned, self._list_held))
+        local, lent, borrowed = owned - self._shifted_epochs.keys() if owned else (), owned - held, held - owned
         self.attempt, self._assignment, self.variables = deploy.attempt, deploy.assignment, deploy.variables
         self._data.workers[self.attempt, self._slot] = self
         state = defaultdict(list)
         self._load_segments(state, deploy.segments)
-        for key_group in self._state.keys() & local:
+        self._reset_holders()
+        self._apply_shift(deploy.continued_loans)
+        owned, held = set(self._list_owned("count")), set(self._list_held("count"))
+        assert owned - held <= lent and held - owned <= borrowed, "a continued loan does not exist"
+        assert all(self._shifted_epochs[each] <= deploy.epoch for each in owned ^ held), "a continued loan has moved"
+        for key_group in self._state.keys() & {*local, *(owned ^ held)}:
             state[key_group] = [item for item in self._state[key_group] if item[0] <= deploy.epoch]
-        self._state = {key_group: state[key_group] for key_group in self._list_owned("count")}
+        self._state = {key_group: state[key_group] for key_group in owned | held}
         self._partitions = list(deploy.partitions.get("events", []))
         self._offsets = defaultdict(int, deploy.offsets.get("events", {}))
         self._restored_epoch = self._checkpoint_epoch = deploy.epoch
         self._next_assignment, self._prefetched = None, defaultdict(list)
-        self._shifted_epochs, self._committed_epoch, self._started_checkpoint_epoch = {}, deploy.epoch, None
-        self._switch_epoch = 0
-        self._reset_holders()
+        self._shifted_epochs = dict.fromkeys(owned ^ held, deploy.epoch)
+        self._committed_epoch, self._started_checkpoint_epoch, self._switch_epoch = deploy.epoch, None, 0
         self._epochs, self._deferred, self._output = deque(), {}, []
         self._parts, self._publish_epoch = deque(deploy.unpublished), 0
 

@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from streamscale.checkpoint.references import OutputRef
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.recovery.segment_distribution import distribute_segments
+from streamscale.cluster.coordinator.shifting.history import ShiftHistory
+from streamscale.cluster.coordinator.workers import WorkerSet
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import describe_change
 from streamscale.protocol.worker import Deploy, DeployDelta, PartitionNames
@@ -16,6 +18,15 @@ from streamscale.scheduler.recovery import MAX_DIRECT_READER_COUNT
 class PreviousAttempt(NamedTuple):
     number: int
     assignment: Assignment  # the last that it committed
+
+    def list_survivors(self, workers: WorkerSet) -> set[Slot]:
+        """Return the slots whose processes have run it."""
+        return {slot for slot in self.assignment.get_slots() if workers.deployed_attempts.get(slot) == self.number}
+
+    def list_loan_holders(self, workers: WorkerSet, history: ShiftHistory) -> set[Slot]:
+        """Return the slots that still have their side of history's loans. An uncommitted switch ends all loans."""
+        is_current = (history.attempt, history.assignment.generation) == (self.number, self.assignment.generation)
+        return self.list_survivors(workers) if is_current else set()
 
 
 def build_deploy(context: JobContext, assignment: Assignment, partitions: PartitionNames) -> Deploy:
@@ -50,8 +61,7 @@ class Deployer:
             self._unpublished.setdefault(slot, []).append(part)
 
     def deploy_workers(self, previous: PreviousAttempt) -> None:
-        deploy, attempts = self._deploy, self._workers.deployed_attempts
-        survivors = {slot for slot in previous.assignment.get_slots() if attempts.get(slot) == previous.number}
+        deploy, survivors = self._deploy, previous.list_survivors(self._workers)
         new_slots = deploy.assignment.get_slots() - survivors
         change = describe_change(previous.assignment, deploy.assignment) if survivors else None
         loading_count = len(new_slots & self._segments.keys()) + (change.count_receivers() if change else 0)

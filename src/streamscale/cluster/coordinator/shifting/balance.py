@@ -40,6 +40,7 @@ class GroupLoans:
         self.owners = self.holders = owners
         self.last_borrowers = owners.copy()
         self.lent_at_s = np.zeros(len(owners))
+        self.moved_epochs = np.zeros(len(owners), np.int64)  # the latest that began with a move of each key group
         self.worker_count = worker_count
         # Of each key group: its fraction of the group's records, and its state.
         self.fractions: Floats = np.full(len(owners), 1 / len(owners))

@@ -59,7 +59,7 @@ class WorkerCosts:
         self._transfer_s, self._transfer_counts = np.zeros((2, 2, len(members)))
 
     def inherit_averages(self, previous: "WorkerCosts") -> None:
-        """Continue from the generation before a switch, whose epochs still run in the later stages."""
+        """Continue from the attempt before a rollback, or the generation before a switch, whose epochs still run."""
         keys = self._member_indexes.keys() & previous._member_indexes.keys()
         indexes, previous_indexes = ([each._member_indexes[key] for key in keys] for each in (self, previous))
         self._busy_s[:, indexes] = previous._busy_s[:, previous_indexes]
@@ -71,6 +71,10 @@ class WorkerCosts:
             self._updated_at_s, self._unread_samples = previous._updated_at_s, previous._unread_samples
             members = np.array([self._member_indexes.get(key, -1) for key in previous._member_indexes])
             self._generations[max(previous._generations)] = previous._bounds, members
+
+    def skip_until(self, now_s: float) -> None:
+        """An outage must neither age the costs nor lower the rates."""
+        self._updated_at_s = now_s
 
     def get_members(self, group_index: int) -> slice:
         return slice(int(self._bounds[group_index]), int(self._bounds[group_index + 1]))

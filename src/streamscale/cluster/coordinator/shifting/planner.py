@@ -1,10 +1,10 @@
 """The loans of one attempt: when they change, and how they give way to a rescale.
 
-Loans are not logged. A segment names its key groups, whoever wrote it, and a new attempt starts without loans.
+Loans are not logged. A segment names its key groups, whoever wrote it, so a new attempt may end any of them.
 """
 
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Container, Iterator
 
 import numpy as np
 
@@ -21,8 +21,9 @@ from streamscale.cluster.coordinator.shifting.balance import (
 )
 from streamscale.cluster.coordinator.shifting.costs import Floats, WorkerCosts
 from streamscale.cluster.coordinator.shifting.deferral import ShiftDeferral
+from streamscale.cluster.coordinator.shifting.history import ShiftHistory
 from streamscale.cluster.coordinator.workers import Recipients
-from streamscale.graph.assignment import Assignment
+from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.shifts import (
     NO_WORKER,
     Holders,
@@ -63,6 +64,26 @@ class ShiftPlanner:
         self.rescale: RescaleLoans | None = None  # until its switch
         self._shifted_at_s = -math.inf
         self._adopt_assignment(assignment, now_s)
+
+    def resume_from(self, history: ShiftHistory, survivors: Container[Slot], epoch: int, now_s: float) -> Shift:
+        """Adopt the costs of an earlier attempt, and its loans between survivors. Return Deploy.continued_loans.
+
+        survivors have run history.attempt, whose checkpoint at epoch has history.assignment.
+        """
+        self._costs.inherit_averages(history.costs)
+        self._costs.skip_until(now_s)
+        if not survivors:
+            return {}
+        stateful_groups, holders = self._list_stateful_groups(), {}
+        for group, loans in self._loans.items():
+            last_move_epoch = epoch if group in stateful_groups else math.inf
+            holders[group] = history.select_continued_holders(group, self._assignment, survivors, last_move_epoch)
+            placements = history.assignment.placement[group], self._assignment.placement[group]
+            loans.inherit_borrowers(history.loans[group], *placements)
+        continued_loans = self._apply_holders(epoch, holders)
+        for group, loans in self._loans.items():
+            loans.lent_at_s = history.loans[group].lent_at_s
+        return continued_loans
 
     def add_samples(self, content: bytes) -> None:
         self._costs.add_samples(content)
@@ -114,8 +135,7 @@ class ShiftPlanner:
             yield self._deferral.get_recipients(groups), ShiftDecision(self._context.attempt, epoch, groups, shift)
 
     def prepare_rescale(self, target: Assignment, now_s: float) -> None:
-        graph = self._context.record.graph
-        groups = {graph.group_names[operator.name] for operator in graph.operators if operator.is_stateful}
+        groups = self._list_stateful_groups()
         self.rescale = RescaleLoans(self._loans, groups, self._assignment, target, self.last_epoch, now_s)
 
     def end_rescale(self) -> None:
@@ -161,6 +181,10 @@ class ShiftPlanner:
             self.prepare_rescale(rescale.target, now_s)
         return shift, moving_loans, continued_loans
 
+    def _list_stateful_groups(self) -> set[str]:
+        graph = self._context.record.graph
+        return {graph.group_names[operator.name] for operator in graph.operators if operator.is_stateful}
+
     def _adopt_assignment(self, assignment: Assignment, now_s: float) -> None:
         self._assignment = assignment
         self._costs = WorkerCosts(assignment, now_s)
@@ -171,6 +195,7 @@ class ShiftPlanner:
         }
         self._updated_at_s = now_s - _MIN_UPDATE_INTERVAL_S
         self._has_estimates = self._has_current_fractions = False
+        self._context.shift_history = ShiftHistory(self._context.attempt, assignment, self._costs, self._loans)
 
     def _shift_groups(self, epoch: int, groups: Collection[str], now_s: float) -> Shift:
         if shift := self._apply_holders(epoch, self._balance_groups(groups) if groups else {}):
@@ -280,7 +305,8 @@ class ShiftPlanner:
                 if self.rescale:
                     self.rescale.record_moves(group, epoch, holders, self._updated_at_s)
                 shift[group], loans.holders, self.last_epoch = moves, holders, max(epoch, self.last_epoch)
-                loans.lent_at_s[np.frombuffer(moves.key_groups, "<u2")] = self._updated_at_s
+                moved = np.frombuffer(moves.key_groups, "<u2")
+                loans.lent_at_s[moved], loans.moved_epochs[moved] = self._updated_at_s, epoch
                 loans.update_shares()
                 loans.last_borrowers[loans.lent_key_groups] = holders[loans.lent_key_groups]
         if not self._source_groups.isdisjoint(shift):

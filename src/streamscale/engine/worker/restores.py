@@ -1,0 +1,25 @@
+"""Returns a worker's stores to the checkpoint of a Deploy. See journal/rollback-loans.md."""
+
+from streamscale.engine.worker.environment import WorkerEnvironment
+from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.protocol.worker import Deploy
+
+
+class LostLoansError(Exception):
+    """A store lacks its side of one of Deploy.continued_loans. All stores can still be restored without them."""
+
+
+def restore_store(environment: WorkerEnvironment, deploy: Deploy, plan: WorkerPlan, operator_index: int) -> None:
+    """plan includes deploy.continued_loans."""
+    store, name = environment.open_store(operator_index), environment.graph.operators[operator_index].name
+    operator, held = plan.operators.get(operator_index), plan.get_owned_key_groups(operator_index)
+    owned = operator.assigned if operator else held
+    if not store.can_continue_loans(deploy.epoch, owned, held):
+        raise LostLoansError
+    segments = [segment for segment in deploy.segments if segment.info.operator == name]
+    store.restore(deploy.epoch, owned, segments, deploy.lazy_restore, held)
+    if operator and (borrowed := held & ~owned).any():
+        slots, owners = deploy.assignment.placement[operator.group], deploy.assignment.get_owners(operator.group)
+        for subtask in set(owners[borrowed].tolist()):
+            address = plan.addresses[slots[subtask]]
+            store.replace_lender(environment.create_lender(deploy.attempt, address, operator_index))
