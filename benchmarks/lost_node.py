@@ -1,4 +1,4 @@
-"""Silence one node of the 40-operator graph at its peak, and print where the recovery's time went.
+"""Silence nodes of the 40-operator graph at its peak, and print where the recovery's time went.
 
 Operators are per-record functions that change their state. Arguments that this script does not know go to
 `streamscale bench`.
@@ -15,6 +15,8 @@ import tomli_w
 from streamscale.cli.main import main as run_command
 
 SCENARIO_PATH = Path(__file__).parent.parent / "scenarios" / "largest-job.toml"
+TARGET_S = 5
+SPEEDS_PATH = SCENARIO_PATH.resolve().parent / "noisy" / "node-speeds.csv"
 
 
 def build_scenario(arguments):
@@ -32,8 +34,15 @@ def build_scenario(arguments):
     source.update(peak_rate=arguments.rate, partitions=128, zipf_exponent=0.4)
     job.update(key_groups=1024, per_record=True)
     scenario.update(name="lost-node", duration_s=arguments.duration_s, warmup_s=arguments.loss_at_s - 10)
-    scenario["cluster"].update(slots_per_node=2, memory_per_node_mb=8192, max_nodes=80, store_latency_s=0.07)
-    scenario["events"] = [{"at_s": arguments.loss_at_s, "action": "pause", "target": "node"}]
+    cluster = scenario["cluster"]
+    cluster.update(slots_per_node=arguments.node_slots, memory_per_node_mb=8192, max_nodes=80, store_latency_s=0.07)
+    cluster.update(node_startup_s=arguments.node_startup_s)
+    if arguments.noisy:
+        cluster["node_speeds"] = str(SPEEDS_PATH)
+    scenario["seed"] = arguments.seed
+    scenario["events"] = [
+        {"at_s": arguments.loss_at_s, "action": "pause", "target": "node", "value": arguments.lost_count}
+    ]
     return scenario
 
 
@@ -54,6 +63,8 @@ def print_results(output_directory, loss_at_s):
         start_s, end_s = each["decided_s"] - loss_at_s, each["finished_s"] - loss_at_s
         print(f"rescale from {start_s:.0f} to {end_s:.0f} s: {each['reason'][:90]}")
     freshness = report["freshness"]
+    late_times_s = [point["t_s"] - loss_at_s for point in report["timeline"] if point["freshness_s"] > TARGET_S]
+    print(f"over the target from {late_times_s[0]:.1f} to {late_times_s[-1]:.1f} s" if late_times_s else "always fresh")
     print(
         f"nodes {report['peak_node_count']}, utilization {report['utilization']['mean']:.2f}, "
         f"violations {sum(filter(None, report['violations'].values()))}, "
@@ -68,6 +79,11 @@ def main():
     parser.add_argument("--cost-factor", type=float, default=4.5, help="multiplies every operator's cost")
     parser.add_argument("--key-fraction", type=float, default=0.004)
     parser.add_argument("--state-bytes-per-key", type=int, default=1500)
+    parser.add_argument("--node-slots", type=int, default=2)
+    parser.add_argument("--node-startup-s", type=float, default=60)
+    parser.add_argument("--noisy", action="store_true", help="play the measured speeds of shared hosts")
+    parser.add_argument("--lost-count", type=int, default=1, help="the nodes that go silent together")
+    parser.add_argument("--seed", type=int, default=1, help="selects them")
     parser.add_argument("--loss-at-s", type=float, default=35)
     parser.add_argument("--duration-s", type=float, default=70)
     arguments, bench_arguments = parser.parse_known_args()

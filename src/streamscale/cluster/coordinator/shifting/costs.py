@@ -70,7 +70,7 @@ class WorkerCosts:
             self._transfer_s, self._transfer_counts = previous._transfer_s, previous._transfer_counts
             self._updated_at_s, self._unread_samples = previous._updated_at_s, previous._unread_samples
             members = np.array([self._member_indexes.get(key, -1) for key in previous._member_indexes])
-            self._generations[max(previous._generations)] = previous._bounds, members
+            self._generations[next(iter(previous._generations))] = previous._bounds, members
 
     def skip_until(self, now_s: float) -> None:
         """An outage must neither age the costs nor lower the rates."""
