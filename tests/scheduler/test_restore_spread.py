@@ -5,6 +5,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from streamscale.cluster.coordinator.recovery.slow_nodes import spare_slow_nodes
 from streamscale.graph.assignment import Slot
 from streamscale.graph.balancing import (
     KeyGroupStats,
@@ -16,13 +17,13 @@ from streamscale.scheduler.demand import GroupDemand, NodeResources, WeightedPla
 from streamscale.scheduler.recovery import place_lost_subtasks
 
 NODE_COUNT, GROUP_COUNT, KEY_GROUP_COUNT, KEY_GROUP_BYTES = 150, 8, 16384, 5 << 20
-NODE_IDS = [f"n{index:03}" for index in range(NODE_COUNT)]
+NODE_IDS = [f"machine-{index:03}" for index in range(NODE_COUNT)]
 PLACEMENT = {f"g{index}": tuple(Slot(node_id, index) for node_id in NODE_IDS) for index in range(GROUP_COUNT)}
 DEMAND = dict.fromkeys(PLACEMENT, GroupDemand(NODE_COUNT, 0.75 * NODE_COUNT, KEY_GROUP_COUNT * KEY_GROUP_BYTES))
 CURRENT = build_assignment(1, PLACEMENT, KEY_GROUP_COUNT)
 
 
-def recover_job(lost_ids, speeds=None, full_ids=()):
+def recover_job(lost_ids, speeds=None, full_ids=(), slow_ids=()):
     """Return the shares, the bytes that each node downloads, and the bytes that the lost nodes held."""
     nodes = {
         key: NodeResources(GROUP_COUNT, 0.25 * GROUP_COUNT, 2**34, 0 if key in full_ids else 2**36)
@@ -33,6 +34,7 @@ def recover_job(lost_ids, speeds=None, full_ids=()):
         nodes[key].speed = speed
     lost_slots = {slot for slot in CURRENT.get_slots() if slot.node_id in lost_ids}
     target = place_lost_subtasks(WeightedPlacement(PLACEMENT), lost_slots, DEMAND, nodes)
+    target = spare_slow_nodes(WeightedPlacement(PLACEMENT), target, slow_ids)
     loads = np.random.default_rng(0).lognormal(0, 0.3, KEY_GROUP_COUNT)
     stats = dict.fromkeys(PLACEMENT, KeyGroupStats(loads, np.full(KEY_GROUP_COUNT, KEY_GROUP_BYTES)))
     assignment = build_recovery_assignment(2, target.placement, target.shares, CURRENT, stats)
@@ -59,6 +61,14 @@ def test_slow_nodes_keep_their_state_and_get_none():
     _, node_bytes, lost_bytes = recover_job(NODE_IDS[70:71], speeds)
     assert node_bytes.total() == lost_bytes
     assert node_bytes.keys().isdisjoint(speeds)
+
+
+@pytest.mark.parametrize("lost_count", [1, 8])
+def test_nodes_that_only_shifts_relieve_get_no_state(lost_count):
+    _, node_bytes, lost_bytes = recover_job(NODE_IDS[70 : 70 + lost_count], slow_ids=NODE_IDS[:20])
+    assert node_bytes.total() == lost_bytes
+    assert node_bytes.keys().isdisjoint(NODE_IDS[:20])
+    assert max(node_bytes.values()) < 3 * lost_bytes / NODE_COUNT
 
 
 def test_full_disks_keep_their_state_and_get_none():

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.coordinator.context import JobContext
+from streamscale.cluster.coordinator.recovery.slow_nodes import find_slow_nodes, spare_slow_nodes
 from streamscale.cluster.coordinator.recovery.start_spreading import MAX_SPREAD_JOB_SLOTS
 from streamscale.cluster.coordinator.rescaling.planning import get_balancing_stats
 from streamscale.cluster.coordinator.rescaling.state_fit import list_overfull_nodes
@@ -29,8 +30,16 @@ def plan_recovery(
     """Return an assignment on connected nodes at unchanged parallelism, or None if their disks or memory are full.
 
     A node that refused once keeps only the workers that took part in the latest checkpoint; after that, none.
-    Nor do avoided_nodes keep any.
+    Nor do avoided_nodes keep any. Slow nodes get more load only if the job fits in no other way.
     """
+    slow_ids = find_slow_nodes(context)
+    assignment = _plan_assignment(context, refusal_counts, avoided_nodes, slow_ids, now_s) if slow_ids else None
+    return assignment or _plan_assignment(context, refusal_counts, avoided_nodes, set(), now_s)
+
+
+def _plan_assignment(
+    context: JobContext, refusal_counts: Counter[str], avoided_nodes: set[str], slow_ids: set[str], now_s: float
+) -> Assignment | None:
     current, nodes = context.deployment.assignment, context.nodes
     cold_slots = context.committed.cold_slots
     excluded_nodes = avoided_nodes | refusal_counts.keys()  # they take no further subtask
@@ -60,12 +69,15 @@ def plan_recovery(
     }
     for node_id in node_ids & excluded_nodes:
         resources[node_id] = replace(resources[node_id], free_disk_bytes=0, is_accepting=False)
+    for node_id in node_ids & slow_ids:
+        resources[node_id].is_accepting = False
     weighted = WeightedPlacement(current.placement, current.shares)
     # Reservations follow the measured load only roughly, and the difference is not another job's load.
     for node_id, footprint in get_footprints(weighted, weighted, demand).items():
         if node_id in resources:
             resources[node_id].free_slots += nodes.get_reserved_slots(node_id, context.name) - footprint.reserved_slots
     while target := place_lost_subtasks(weighted, lost_slots, demand, resources):
+        target = spare_slow_nodes(weighted, target, slow_ids)
         stats = get_balancing_stats(context, target.placement)
         assignment = build_recovery_assignment(0, target.placement, target.shares, current, stats)
         if not (overfull_ids := list_overfull_nodes(context, assignment)):

@@ -155,9 +155,21 @@ class WorkerCosts:
         is_measured = self._record_counts[_LASTING] > 0
         return loads[_RECENT], loads.max(axis=0) * np.where(is_measured, 1, UNMEASURED_COST_FACTOR)
 
+    def estimate_node_speeds(self) -> dict[str, float]:
+        """Return, by node ID, the inverse of its members' mean cost, relative to the median of each one's group."""
+        if self._observed_s[_LASTING, 0] < _MIN_OBSERVED_S:
+            return {}
+        loads, nodes = self.estimate_group_loads()[1], self.slot_nodes[self.member_slots]
+        relative_costs = loads / self._compute_group_medians(loads)
+        return dict(zip(self.node_ids, (np.bincount(nodes) / np.bincount(nodes, relative_costs)).tolist(), strict=True))
+
+    def _compute_group_medians(self, values: Floats) -> Floats:
+        """Both arrays are by member."""
+        medians = [np.sort(each)[(len(each) - 1) // 2] for each in np.split(values, self._bounds[1:-1])]
+        return np.take(medians, self._member_groups)
+
     def _compute_excess_deviations_s(self) -> Floats:
         counts = np.maximum(self._record_counts[_LASTING], 1e-9)
         deviations_s = np.sqrt(np.maximum(0, self._square_sums / counts - (self._busy_s[_LASTING] / counts) ** 2))
-        medians_s = [np.sort(each)[(len(each) - 1) // 2] for each in np.split(deviations_s, self._bounds[1:-1])]
-        excesses_s: Floats = np.maximum(0, deviations_s - np.take(medians_s, self._member_groups))
+        excesses_s: Floats = np.maximum(0, deviations_s - self._compute_group_medians(deviations_s))
         return excesses_s
