@@ -27,7 +27,7 @@ FAULT_KINDS = [
     ("node", 12, ("terminate", "stalled-disk", "flap")),
     ("coordinator", 4, ("terminate",)),
     *((role, 3, ("upgrade",)) for role in ("node", "coordinator", "controller")),
-    ("zone", 3, ("pause", "kill")),
+    ("zone", 4.5, ("pause", "kill", "terminate")),
     ("minio", 2, ("brownout",)),
     ("coordinator", 18, PROCESS_ACTIONS),
     ("coordinator", 16, (*ONE_WAY_ACTIONS, *STORE_ACTIONS, *LINK_ACTIONS, "slow")),

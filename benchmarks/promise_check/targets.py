@@ -124,12 +124,17 @@ class TargetCatalog:
         return [target for target in targets if target.name in names]
 
     def _create_zone_target(self, action):
-        """Return the nodes and the coordinator of one zone, the leading controller and etcd's leader."""
+        """Return the nodes and the coordinator of one zone, the leading controller and etcd's leader.
+
+        "terminate" is a wave of spot notices, which spares the two leaders.
+        """
         zone = self._random.choice(self._cluster.options.zones)
         processes = [*self._cluster.get_agents().values(), *self._cluster.coordinators]
         names = {process.name for process in processes if process.spec.config.access.zone == zone}
         targets = [*self.list_targets("node", action), *self.list_targets("coordinator", action)]
         members = [target for target in targets if target.name in names]
+        if action == "terminate":
+            return combine_targets("zone", members)
         controller = max(self.list_targets("controller", action), key=self._get_election_time)
         return combine_targets("zone", [*members, controller, *self.list_targets("etcd-leader", action)])
 
