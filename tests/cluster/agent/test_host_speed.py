@@ -56,6 +56,23 @@ async def test_only_long_delays_that_the_node_does_not_cause_are_stops(monkeypat
     assert meter.speed == pytest.approx(expected_speed, abs=0.03)
 
 
+async def test_change_of_the_nodes_cores_is_no_steal_time(monkeypatch):
+    meter, affinities = HostSpeedMeter(), iter([{0}, {0}, {1}, {1}, {1}])
+    cores = [mock.Mock(steal=steal_s, user=0, nice=0, system=0, irq=0, softirq=0) for steal_s in (0, 100)]
+
+    def get_affinity(_pid):
+        assert meter.speed == 1
+        if affinity := next(affinities, None):
+            return affinity
+        raise asyncio.CancelledError
+
+    monkeypatch.setattr(host_speed, "_SAMPLE_INTERVAL_S", 0.001)
+    monkeypatch.setattr(host_speed, "os", mock.Mock(sched_getaffinity=get_affinity))
+    monkeypatch.setattr(host_speed.psutil, "cpu_times", lambda percpu: cores)
+    with pytest.raises(asyncio.CancelledError):
+        await meter.run(lambda: False)
+
+
 def test_reports_carry_the_host_speed():
     merger = MetricsMerger()
     merger.add_report(0, MetricsReport(1, 1, {}, [GroupWork(Slot("a", 0), "count", 1, 10, 0.5, 0.5, 0)]), now_s=0)

@@ -1,10 +1,11 @@
 """Measures the share of the time in which the node's host lets it run. See journal/lasting-speeds.md."""
 
 import asyncio
+import operator
 import os
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from contextlib import closing
 from typing import NamedTuple
 
@@ -26,11 +27,12 @@ class HostTimes(NamedTuple):
     running_s: float
     stopped_s: float  # in which the agent did not run although it was due, and did not wait for a core
     elapsed_s: float
+    core_indexes: Set[int] = frozenset()
 
 
 def compute_host_speed(start: HostTimes, end: HostTimes) -> float:
     """Steal time is exact. Stops reveal a host that reports none, or that freezes the node."""
-    steal_s, running_s, stopped_s, elapsed_s = (later - earlier for earlier, later in zip(start, end, strict=True))
+    steal_s, running_s, stopped_s, elapsed_s = map(operator.sub, end[:4], start[:4])
     # The steal time of a mostly idle node is the delay of its wake-ups, which does not grow with its load.
     steal_fraction = steal_s / max(steal_s + running_s, elapsed_s / 2)
     return round(max(0.01, 1 - max(steal_fraction, stopped_s / elapsed_s)), 2)
@@ -51,6 +53,9 @@ class HostSpeedMeter:
                 else:
                     await asyncio.sleep(_SAMPLE_INTERVAL_S)
                 history.append(latest := _read_host_times(stopped_s))
+                if latest.core_indexes != history[0].core_indexes:  # The counters of other cores are not comparable.
+                    history = deque([latest])
+                    continue
                 while latest.elapsed_s - history[1].elapsed_s >= _WINDOW_S:
                     history.popleft()
                 self.speed = compute_host_speed(history[0], latest)
@@ -75,4 +80,4 @@ def _read_host_times(stopped_s: float) -> HostTimes:
     cores = [core for index, core in enumerate(all_cores) if index in indexes] or all_cores
     running_s = sum(core.user + core.nice + core.system + core.irq + core.softirq for core in cores)
     steal_s = sum(core.steal for core in cores)
-    return HostTimes(steal_s / len(cores), running_s / len(cores), stopped_s, time.monotonic())
+    return HostTimes(steal_s / len(cores), running_s / len(cores), stopped_s, time.monotonic(), indexes)
