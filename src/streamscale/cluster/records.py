@@ -29,7 +29,7 @@ LEADER_KEY = "controller/leader"  # LeaderRecord, under the leader's lease
 STANDBY_PREFIX = "controller/standbys/"  # LeaderRecord, under the standby's lease
 
 PROGRAM_PREFIX = "programs"  # in the checkpoint store
-MAX_JOBS_PER_SHARD = 250
+MAX_JOBS_PER_SHARD = 500
 DEFAULT_CHECKPOINT_INTERVAL_S = 1.0
 # A job with at least this many key groups or initial subtasks gets a shard of its own.
 LARGE_JOB_KEY_GROUP_COUNT = 4096

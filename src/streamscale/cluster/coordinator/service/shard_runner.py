@@ -24,7 +24,7 @@ from streamscale.cluster.coordinator.entry_builder import EntryBuilder
 from streamscale.cluster.coordinator.epochs.long_epochs import MAX_PERIOD_S
 from streamscale.cluster.coordinator.service.job_records import JobRecords
 from streamscale.cluster.coordinator.service.standby import Standby, needs_standby
-from streamscale.cluster.records import MAX_JOBS_PER_SHARD, JobRecord
+from streamscale.cluster.records import JobRecord
 from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.storage.hedging import RequestHedger
 
@@ -36,8 +36,8 @@ MAX_FOLD_DELAY_S = 600.0
 _PADDING_INTERVAL_S = 0.02
 MAX_CONCURRENT_ENTRY_COUNT = 8
 _DELAY_CHECK_INTERVAL_S = 0.04
-# A full shard's head is written as often as its small jobs commit.
-_MIN_HEAD_INTERVAL_S, _HEAD_INTERVAL_PER_JOB_S = 0.5, MAX_PERIOD_S / MAX_JOBS_PER_SHARD
+# The head of a shard with many jobs is written only as often as its small jobs commit.
+_MIN_HEAD_INTERVAL_S, _HEAD_INTERVAL_PER_JOB_S = 0.5, MAX_PERIOD_S / 250
 _TERM_CHECK_INTERVAL_S = 1.0
 _RETRY_DELAY_S = 0.2
 _SLOW_RETRY_DELAY_S = 2.0
@@ -247,8 +247,8 @@ class ShardRunner:
             except StoreError:
                 self._has_new_head.set()
                 await asyncio.sleep(_SLOW_RETRY_DELAY_S)
-            job_count = min(len(self._core.job_names.get(self._shard, ())), MAX_JOBS_PER_SHARD)
-            await asyncio.sleep(max(_MIN_HEAD_INTERVAL_S, _HEAD_INTERVAL_PER_JOB_S * job_count))
+            job_count = len(self._core.job_names.get(self._shard, ()))
+            await asyncio.sleep(min(max(_MIN_HEAD_INTERVAL_S, _HEAD_INTERVAL_PER_JOB_S * job_count), MAX_PERIOD_S))
 
     async def _verify_idle_term(self, log: ManifestLog) -> None:
         """Each entry verifies the term, but an idle job writes none, nor does one whose agents obey a successor."""
