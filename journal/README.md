@@ -28,6 +28,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [What the controller stores, and what it believes](controller-state.md)
 - [Telling demand from incidents](demand-and-incidents.md)
 - [Why jobs were late on crowded nodes](crowded-nodes.md)
+- [An epoch queue, and feedback from saturated nodes](epoch-queue.md)
 - [What a deployment does to stored data](deployments.md)
 - [Independent design review](design-review.md)
 - [An ablation for each detector](detector-ablations.md)

@@ -4,6 +4,8 @@ import msgspec
 
 from streamscale.graph.assignment import Slot
 
+OCCUPANCY_WINDOW_S = 3.0  # every small job has an epoch in this time
+
 
 class GroupWork(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One forward group's work on one worker. The counters start at 0 in each (attempt, generation)."""
@@ -19,3 +21,5 @@ class GroupWork(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Set by the agent: the share of the last second in which the node's host let it run.
     host_speed: float = 1.0
     other_cpu_s: float = 0.0  # the group's part of the CPU time of all of the worker's threads beyond their busy_s
+    # Set by the agent: the share of OCCUPANCY_WINDOW_S in which the epochs of small jobs waited for the node's cores.
+    node_occupancy: float = 0.0

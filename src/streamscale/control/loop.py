@@ -20,6 +20,7 @@ from streamscale.control.pending_moves import PendingMoves
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
 from streamscale.control.refusals import RefusingNodes
 from streamscale.control.resizing import Resizer, get_queue_position, has_catch_up_subtasks, needs_resizing
+from streamscale.control.saturated_nodes import SaturatedNodes
 from streamscale.control.shortages import Shortages
 from streamscale.control.stragglers import StragglerObserver
 from streamscale.control.transfers import TransferringNodes
@@ -47,6 +48,7 @@ class ControlLoop:
         self._pending_moves = PendingMoves()
         self._overloads = OverloadObserver(self._ledger)
         self._refusing_nodes = RefusingNodes(self._ledger)
+        self._saturated_nodes = SaturatedNodes(self._ledger)
         self.node_speeds = NodeSpeeds()
         self._transfers = TransferringNodes()
         self._slow_nodes = SlowNodeObserver()
@@ -192,6 +194,7 @@ class ControlLoop:
     def _normalize_metrics(self, job: ManagedJob, metrics: JobMetrics, now_s: float) -> JobMetrics:
         """Update the node speeds from metrics, and return them as they would be at normal speed and equal shares."""
         self._transfers.record_rescale(job, now_s)
+        self._saturated_nodes.add_metrics(metrics)
         node_ids = {work.slot.node_id for work in metrics.work}
         transferring_ids = {node_id for node_id in node_ids if self._transfers.is_transferring(node_id, now_s)}
         observations = job.work.add_sample(metrics, job.current, self._get_workers_per_slot, transferring_ids)
@@ -277,6 +280,7 @@ class ControlLoop:
         ledger.fluctuating_node_ids = self.node_speeds.list_fluctuating_nodes()
         self._changed_jobs |= ledger.set_speeds(self.node_speeds.get_planning_speeds())
         self._update_footprints()
+        self._saturated_nodes.update_ledger(now_s)
 
     def _update_footprints(self) -> None:
         ledger = self._ledger

@@ -7,7 +7,7 @@ from streamscale.control.cycle import Cycle, Move
 from streamscale.control.evictions import MAX_REPLACED_NODE_FRACTION
 from streamscale.control.horizons import Horizons
 from streamscale.control.job import ManagedJob
-from streamscale.control.reconciler import reconcile_moves
+from streamscale.control.reconciler import LIFETIME_RANGE_S, reconcile_moves
 from streamscale.control.shortages import get_steady_fraction
 from streamscale.scheduler.demand import compute_peak_worker_load
 from streamscale.scheduler.ledger import Ledger, LedgerNode
@@ -78,11 +78,14 @@ class OverloadObserver:
             jobs = [job for name in node.footprints if (job := cycle.jobs[name]).is_measured]
             if len(node.footprints) < 2 or not jobs or node.is_cordoned:
                 continue
-            load = sum([node.footprints[job.view.name].final_slots for job in jobs]) / node.capacity.slot_count
+            slots = sum([node.footprints[job.view.name].final_slots for job in jobs], node.withheld_slots)
+            load = slots / node.capacity.slot_count
             strictest = min(jobs, key=lambda job: job.overload_limit)
             if load > strictest.overload_limit:
                 severity = strictest.build_objective({}).price_overload(load)
                 horizon_s = self._node_horizons.observe_condition(node.node_id, severity, cycle.now_s)
+                if horizon_s and node.withheld_slots:  # Its jobs have already been seen to fall behind.
+                    horizon_s = max(horizon_s, LIFETIME_RANGE_S[0])
                 if horizon_s and not cycle.postpone_search() and not _relieve_node(cycle, node, jobs, horizon_s):
                     self._node_horizons.back_off(node.node_id)
                     steady_slots = [
@@ -153,6 +156,8 @@ def _relieve_node(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob], horizo
 def _iterate_evictions(cycle: Cycle, node: LedgerNode, jobs: list[ManagedJob]) -> Iterator[Move]:
     """Yield moves of jobs for as long as the earlier ones leave node overloaded."""
     reason = f"Node {node.node_id} has {node.total.final_slots:.2f} of {node.capacity.slot_count} slots reserved."
+    if node.withheld_slots:
+        reason = f"{reason[:-1]}, {node.withheld_slots:.2f} of them because its cores were saturated."
     ranks = {
         job: (job.view.restarts_to_rescale or job.awaits_scale_up, len(cycle.ledger.get_footprints(job.view.name)) > 1)
         for job in jobs

@@ -333,6 +333,7 @@ class EpochDone(Message):
     pending_outputs: list[tuple[OutputInfo, bytes]] = []
     # The duration of the slowest upload. From an agent: of any epoch, since its previous report.
     upload_s: float = 0.0
+    start_delay_s: float = 0.0  # set by the agent: for how long a long epoch waited in its EpochQueue
     # At the switch: the bytes handed over to this worker, and how long its input waited for them.
     handover_bytes: int = 0
     handover_wait_s: float = 0.0

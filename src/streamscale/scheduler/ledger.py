@@ -36,6 +36,7 @@ class LedgerNode:
     speed: float = 1.0
     requested_at_s: float = 0.0
     is_hypothetical: bool = False  # not requested yet
+    withheld_slots: float = 0.0  # reserved in total, by no job; see control/saturated_nodes.py
     total: Footprint = field(default_factory=Footprint)
     footprints: dict[str, Footprint] = field(default_factory=dict)  # by job name
 
@@ -103,7 +104,7 @@ class LedgerNode:
         total.waiting_slots += sign * footprint.waiting_slots
         total.final_worker_count += sign * footprint.final_worker_count
         if not total.worker_count:
-            self.total = Footprint()  # discards the accumulated rounding error
+            self.total, self.withheld_slots = Footprint(), 0.0  # discards the accumulated rounding error
 
 
 class Ledger:
@@ -142,6 +143,12 @@ class Ledger:
             self.nodes[node_id].is_straggler = node_id in speeds
             self._changed_node_ids.add(node_id)
         self.straggler_speeds = {key: speed for key, speed in speeds.items() if key in self.nodes}
+
+    def set_withheld_slots(self, node: LedgerNode, slots: float) -> None:
+        node.total.reserved_slots += slots - node.withheld_slots
+        node.total.final_slots += slots - node.withheld_slots
+        node.withheld_slots = slots
+        self._changed_node_ids.add(node.node_id)
 
     def set_speeds(self, speeds: Mapping[str, float]) -> set[str]:
         """Replace speeds, which must name known nodes. Return the jobs whose footprints are out of date."""

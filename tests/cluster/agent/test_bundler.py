@@ -107,3 +107,36 @@ async def test_checkpoints_that_start_at_any_time_share_bundles():
     assert tasks.create_task.call_count == 1
     loop.call_at.call_args.args[1]()
     assert tasks.create_task.call_count == 2 and not node_bundler._queued
+
+
+@pytest.mark.parametrize(
+    ("start_delay_s", "finish_s", "expected_due_s"),
+    [(0.6, 0.7, 0.8), (0.85, 0.9, 1.8), (2.1, 2.2, 2.8), (0, 0.9, 1.15)],
+)
+async def test_epoch_that_waited_in_the_queue_joins_a_later_tick(start_delay_s, finish_s, expected_due_s):
+    tasks = mock.Mock()
+    node_bundler = bundler.Bundler(mock.Mock(), tasks, mock.Mock(), lambda *_: True)
+    loop = node_bundler._loop = mock.Mock()
+    for tick_s in range(95, 101):
+        loop.time.return_value = tick_s
+        for index in range((100 - tick_s) % 3, 21, 3):
+            node_bundler.expect_checkpoint(f"job-{index}", 0, tick_s)
+    loop.time.return_value += finish_s
+    segments = [(SegmentInfo("count", 0, 1, b""), b"rows")]
+    node_bundler.add_event("job-0", 0, EpochDone(1, 100, pending_segments=segments, start_delay_s=start_delay_s))
+    assert loop.call_at.call_args.args[0] == pytest.approx(100 + expected_due_s)
+    assert not tasks.create_task.called
+
+
+@pytest.mark.parametrize(("job_count", "part_bytes", "expected_count"), [(20, 4000, 0), (20, 4200, 1), (3, 4000, 1)])
+async def test_small_output_of_a_fleet_needs_no_bundle(tmp_path, job_count, part_bytes, expected_count):
+    store, events = DirectoryStore(tmp_path).initialize(), []
+    async with asyncio.TaskGroup() as tasks:
+        node_bundler = bundler.Bundler(store, tasks, events.append, lambda *_: True)
+        node_bundler._loop = mock.Mock(time=lambda: 100)
+        for index in range(job_count):
+            node_bundler.expect_checkpoint(f"job-{index}", 0, 1)
+        for index in range(job_count):
+            outputs = [(OutputInfo("sink", 1, 0, 1, 0), bytes(part_bytes))]
+            node_bundler.add_event(f"job-{index}", 0, EpochDone(1, 1, pending_outputs=outputs))
+    assert (len(events), len(store.list_objects("output"))) == (job_count, expected_count)

@@ -17,12 +17,14 @@ MAX_DELAY_S = 0.25
 _MIN_FLEET_JOB_COUNT = 16
 # There, a scheduled checkpoint waits until this long after its start. See journal/fleet-store-requests.md.
 _MAX_TICK_DURATION_S = 0.8
+# One that misses its tick's bundle waits for the next tick's, if that is this soon after it left the EpochQueue.
+_TICK_INTERVAL_S, _MAX_QUEUED_EPOCH_AGE_S = 1.0, 1.2
 # Checkpoints that start within this time of each other belong to the same tick, and share a bundle.
 _TICK_WIDTH_S = 0.2
 _RELAY_TIME_S = 0.02  # of one command to all workers of a job
 _MAX_BUNDLE_BYTES = 16 << 20
 _RETRY_DELAY_S = 0.25
-# So much output of one tick is stored in the manifest instead.
+# So much output of one tick is stored in the manifest instead. In a fleet, so much for each job of the node.
 MAX_INLINE_OUTPUT_BYTES = 4 << 10
 
 
@@ -33,7 +35,7 @@ class _Upload(NamedTuple):
 
 
 class Bundler:
-    """Delays a write only while another worker's checkpoint of the same tick is unfinished, and for under a second."""
+    """Delays a write only while another worker's checkpoint of the same tick is unfinished, and for about a second."""
 
     def __init__(
         self,
@@ -77,11 +79,13 @@ class Bundler:
         """Send event once its pending writes, if any, are stored."""
         start_s = self._start_times_s.pop((job, slot_index, event.epoch), self._loop.time())
         if event.pending_segments or event.pending_outputs:
+            if can_wait := self._can_wait_for_tick(job, start_s):
+                start_s = self._find_open_tick_s(start_s, event.start_delay_s)
             if not self._queued:
                 self._queued_tick_s = start_s
-            can_wait = self._can_wait_for_tick(job, start_s)
             self._has_urgent_write |= not can_wait
-            self._limit_delay(max(self._loop.time() + MAX_DELAY_S, start_s + _MAX_TICK_DURATION_S * can_wait))
+            due_s = start_s + _MAX_TICK_DURATION_S
+            self._limit_delay(due_s if can_wait and due_s > self._loop.time() else self._loop.time() + MAX_DELAY_S)
             # A deep job has several checkpoints in flight, and the oldest one commits next.
             self._queued_tick_s = min(self._queued_tick_s, start_s)
             self._queued.append(_Upload(job, slot_index, event))
@@ -96,6 +100,13 @@ class Bundler:
         previous_s, latest_s = self._recent_starts_s.get(job, (0.0, 0.0))
         is_scheduled = 0 <= start_s - latest_s < _RELAY_TIME_S and 0 < previous_s <= latest_s - _MAX_TICK_DURATION_S
         return is_scheduled and len(self._recent_starts_s) >= _MIN_FLEET_JOB_COUNT
+
+    def _find_open_tick_s(self, start_s: float, start_delay_s: float) -> float:
+        """Return the start of the first tick whose bundle is still to come, or start_s if that is too late."""
+        missed_count = math.ceil((self._loop.time() - start_s - _MAX_TICK_DURATION_S) / _TICK_INTERVAL_S)
+        tick_s = start_s + missed_count * _TICK_INTERVAL_S
+        is_soon = tick_s + _MAX_TICK_DURATION_S <= start_s + start_delay_s + _MAX_QUEUED_EPOCH_AGE_S
+        return tick_s if is_soon else start_s
 
     def _limit_delay(self, due_s: float) -> None:
         if due_s < self._flush_due_s:
@@ -142,7 +153,9 @@ class Bundler:
 
     async def _store_uploads(self, uploads: list[_Upload]) -> None:
         states, outputs = _list_parts(uploads, is_output=False), _list_parts(uploads, is_output=True)
-        inlines_output = sum(len(part.data) for part in outputs) <= MAX_INLINE_OUTPUT_BYTES
+        job_count = len(self._recent_starts_s)
+        max_inline_bytes = MAX_INLINE_OUTPUT_BYTES * (job_count if job_count >= _MIN_FLEET_JOB_COUNT else 1)
+        inlines_output = sum(len(part.data) for part in outputs) <= max_inline_bytes
         # State never shares a bundle with output, so that the loss of an output bundle cannot stop a job.
         bundles: dict[BundleKind, list[BundlePart]] = {"state": states, "output": [] if inlines_output else outputs}
         start_s = self._loop.time()

@@ -14,7 +14,7 @@ from contextlib import suppress
 import psutil
 
 from streamscale.cluster.agent.node import Worker
-from streamscale.cluster.agent.priority import list_thread_ids
+from streamscale.cluster.agent.threads import list_thread_ids
 from streamscale.cluster.time_slices import iterate_in_time_slices
 
 _INTERVAL_S = 3.0  # every job has an epoch in this time

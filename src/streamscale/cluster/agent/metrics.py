@@ -30,7 +30,7 @@ class MetricsMerger:
         unsent = self._unsent_slot_indexes
         return len(unsent) == len(self._latest) or any(now_s - self._latest[each][1] >= _MAX_WAIT_S for each in unsent)
 
-    def take_reports(self, now_s: float, host_speed: float) -> list[MetricsReport]:
+    def take_reports(self, now_s: float, host_speed: float, occupancy: float = 0.0) -> list[MetricsReport]:
         """Return one report for each (attempt, generation), or none if no worker has reported since the last call.
 
         A silent worker stays covered by its last report, whose age is added to age_s.
@@ -42,7 +42,7 @@ class MetricsMerger:
         for report, received_s in self._latest.values():
             deployment = (report.attempt, report.generation)
             total = merged.setdefault(deployment, MetricsReport(*deployment, {}))
-            total.work += [replace(work, host_speed=host_speed) for work in report.work]
+            total.work += [replace(work, host_speed=host_speed, node_occupancy=occupancy) for work in report.work]
             for name, metrics in report.operators.items():
                 merge_operator_metrics(total.operators.setdefault(name, OperatorMetrics()), metrics, now_s - received_s)
         merged[max(merged)].counters, self._unsent_increments = self._unsent_increments, {}

@@ -10,6 +10,7 @@ import structlog
 
 from streamscale.cluster.agent.bundler import Bundler
 from streamscale.cluster.agent.coordinator_links import CoordinatorLink
+from streamscale.cluster.agent.epoch_queue import EpochQueue
 from streamscale.cluster.agent.epoch_reports import EpochReportCollector
 from streamscale.cluster.agent.host_speed import HostSpeedMeter
 from streamscale.cluster.agent.launcher import WorkerLauncher
@@ -106,7 +107,9 @@ class Node:
         self._hosted_jobs_due_s = 0.0  # when they are out of date
         self._is_released = False
         self._is_terminating = False
-        self._start_pacer = StartPacer(self._has_queued_epochs)
+        # One more than the cores, so that none idles between two epochs.
+        self._epoch_queue = EpochQueue(capacity.slot_count + 1)
+        self._start_pacer = StartPacer(self._epoch_queue.has_waiting_epochs, max(1, capacity.slot_count - 1))
         self._store_monitor = StoreMonitor(store)
 
     def list_workers(self) -> list[Worker]:
@@ -183,7 +186,7 @@ class Node:
                 worker.is_between_epochs = False
             if id(command) not in frames:
                 frames[id(command)] = msgspec.msgpack.encode(command)
-            worker.process.send_frame(frames[id(command)])
+            self._epoch_queue.send_command(worker.process, command, frames[id(command)])
 
     def _find_refusal(self, job: _Job, command: SetWorkers) -> str:
         if self._is_released and command.workers:
@@ -219,6 +222,7 @@ class Node:
     async def _reply_when_started(self, link: CoordinatorLink, command: SetWorkers, workers: list[Worker]) -> None:
         for worker in workers:
             await worker.process.start_finished.wait()
+        self._epoch_queue.reset_occupancy()
         refusal = next((self._describe_exit(worker) for worker in workers if worker.process.exit), "")
         addresses = {} if refusal else {worker.slot_index: worker.process.address for worker in workers}
         attempts = {worker.slot_index: worker.attempt for worker in workers if worker.is_deployed}
@@ -235,13 +239,10 @@ class Node:
         is_crowded = len(self._jobs) > CROWDED_WORKERS_PER_SLOT * self._capacity.slot_count
         self._tasks.create_task(self._run_worker(job, worker, is_crowded and not command.is_required))
 
-    def _has_queued_epochs(self) -> bool:
-        working_count = sum(worker.has_long_epochs and not worker.is_between_epochs for worker in self.list_workers())
-        return working_count > self._capacity.slot_count
-
     def _remove_worker(self, job: _Job, worker: Worker) -> None:
         worker.process.kill("was stopped")
         del job.workers[worker.slot_index]
+        self._epoch_queue.remove_worker(worker.process)
         self._hosted_jobs_due_s = 0.0
         job.metrics.remove_worker(worker.slot_index)
         self._bundler.cancel_checkpoints(job.name, worker.slot_index)
@@ -278,6 +279,8 @@ class Node:
             return
         if isinstance(event, MetricsReport):
             worker.account.record_metrics(event)
+            if metrics := next(iter(event.operators.values()), None):
+                metrics.core_wait_s += self._epoch_queue.get_total_delay_s(worker.process)
             worker.is_between_epochs = worker.has_long_epochs
             job.metrics.add_report(worker.slot_index, event, asyncio.get_running_loop().time())
             self._send_due_metrics(job)
@@ -286,12 +289,16 @@ class Node:
             self._send_event(RelayedEvent(job.name, worker.slot_index, event))
             if isinstance(event, Failed) and event.is_persistent:
                 worker.has_failed = True
-        elif self._is_running(job.name, event.attempt):
-            self._bundler.add_event(job.name, worker.slot_index, event)
+        else:
+            self._epoch_queue.finish_epoch(worker.process, event)
+            if self._is_running(job.name, event.attempt):
+                self._bundler.add_event(job.name, worker.slot_index, event)
 
     def _send_due_metrics(self, job: _Job) -> None:
         now_s = asyncio.get_running_loop().time()
-        for report in job.metrics.take_reports(now_s, self.host_speed.speed) if job.metrics.is_due(now_s) else ():
+        if not job.metrics.is_due(now_s):
+            return
+        for report in job.metrics.take_reports(now_s, self.host_speed.speed, self._epoch_queue.get_occupancy()):
             report.worker_memory_bytes = self._compute_worker_memory_bytes(job)
             self._send_event(RelayedEvent(job.name, ALL_SLOTS, report))
 

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from streamscale.cluster.agent.node import CROWDED_WORKERS_PER_SLOT, Worker
+from streamscale.cluster.agent.threads import list_thread_ids
 
 # The kernel then weighs the agent like 28 workers.
 _NICENESS_INCREMENT = 15
@@ -25,13 +26,6 @@ async def lower_worker_priority(
             if pid:
                 _lower_threads(pid, niceness)
         await asyncio.sleep(_INTERVAL_S)
-
-
-def list_thread_ids(pid: int) -> list[int]:
-    """Return an empty list if the process has exited."""
-    with suppress(OSError):
-        return list(map(int, os.listdir(f"/proc/{pid}/task")))
-    return []
 
 
 def _lower_threads(pid: int, niceness: int) -> None:

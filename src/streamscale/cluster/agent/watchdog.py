@@ -11,6 +11,7 @@ from pathlib import Path
 
 from streamscale.backoff import compute_backoff_s
 from streamscale.cluster.agent.node import Worker
+from streamscale.cluster.agent.threads import read_thread_state
 from streamscale.cluster.records import ProgramRef
 from streamscale.engine.worker.memory import read_anonymous_bytes
 
@@ -77,8 +78,8 @@ def _check_stopped(workers: dict[int, Worker], previous_counts: Counter[bytes]) 
 
 def _read_stop_signature(pid: int) -> bytes:
     """Return a value that changes whenever the process runs, or b"" unless a signal has stopped it."""
-    with suppress(OSError), open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
-        if file.read(128).rpartition(b") ")[2].startswith(b"T"):
+    if read_thread_state(pid, pid) == b"T":
+        with suppress(OSError):
             return b"%d %s" % (pid, Path(f"/proc/{pid}/schedstat").read_bytes())
     return b""
 

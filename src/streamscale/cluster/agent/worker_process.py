@@ -14,6 +14,7 @@ import msgspec
 from streamscale.cluster.agent.fork_server import TRACEBACK_FILE_NAME, TRACEBACK_SIGNAL
 from streamscale.cluster.agent.forking import ForkClient, ForkedProcess
 from streamscale.cluster.agent.oom_kills import read_oom_kill_count
+from streamscale.cluster.agent.threads import list_thread_ids, read_thread_state
 from streamscale.engine.worker.config import WorkerConfig, WorkerHello
 from streamscale.engine.worker.progress import read_current_operator
 from streamscale.error_messages import get_error_message
@@ -61,6 +62,14 @@ class WorkerProcess:
     @property
     def is_killed(self) -> bool:
         return bool(self._kill_reason)
+
+    def is_runnable(self) -> bool:
+        """Return whether any thread runs, waits for a core, or is stopped, as by a CPU limiter."""
+        if (pid := self.pid) is None:
+            return False
+        return read_thread_state(pid, pid) in (b"R", b"T") or any(
+            read_thread_state(pid, thread_id) == b"R" for thread_id in list_thread_ids(pid) if thread_id != pid
+        )
 
     def add_silence(self, duration_s: float) -> float:
         """Return the total since the worker's last frame."""

@@ -313,6 +313,7 @@ class Attempt:
         if (
             (self.is_stopping and epochs.started_epoch == self.last_checkpoint_epoch)
             or (running_count and epochs.processed_epoch < self._initial_epoch)
+            or (running_count and self.long_epochs.spacing_s > 1)  # An overloaded node lengthens its epochs.
             or self.durable_epoch < epochs.start_offsets_epoch
             or self._publications.is_full()
             or not pacer.can_admit_epoch(running_count, self._uncommitted_checkpoint_count)

@@ -50,7 +50,7 @@ _METRICS_INTERVAL_S = 1.0
 # An idle worker delays a report by up to this long, so that it wakes once for the report and the next epoch.
 _METRICS_SLACK_S = 0.1
 # With StartEpoch.spacing_s, the worker reports by itself once the next command is this late.
-_MAX_COMMAND_DELAY_S = 0.5
+_MAX_COMMAND_DELAY_S = 1.5
 
 
 class WorkerRuntime:

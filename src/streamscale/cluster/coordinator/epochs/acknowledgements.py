@@ -33,6 +33,7 @@ class CheckpointDraft:
     epoch: int = 0
     generation: int = 0
     cut_time_s: float = 0.0
+    start_delay_s: float = 0.0  # the sources were read this long after cut_time_s
     unread_since_s: float | None = None  # when the oldest unread record arrived
     due_since_s: float | None = None  # when the oldest window or timer that has not fired became due
     cuts: list[EpochCut] = field(default_factory=list)
@@ -141,7 +142,7 @@ class EpochTracker:
     def _add_to_draft(self, epoch: OpenEpoch, total: EpochDone) -> None:
         draft, start = self._draft, epoch.start
         draft.epoch, draft.generation = start.epoch, start.generation
-        draft.cut_time_s = epoch.started_at_s
+        draft.cut_time_s, draft.start_delay_s = epoch.started_at_s, total.start_delay_s
         draft.unread_since_s = total.unread_since_s
         for source, states in total.partition_states.items():
             draft.partition_states.setdefault(source, {}).update(states)

@@ -50,7 +50,9 @@ class FreshnessTracker:
 
     def record_checkpoint(self, draft: CheckpointDraft, is_first_of_attempt: bool) -> None:
         """Add a durable checkpoint. It counts once record_publication shows that its output is published."""
-        read_until_s = draft.cut_time_s if draft.unread_since_s is None else min(draft.cut_time_s, draft.unread_since_s)
+        read_until_s = draft.cut_time_s + draft.start_delay_s
+        if draft.unread_since_s is not None:
+            read_until_s = min(read_until_s, draft.unread_since_s)
         until_s = self._read_until_s = max(self._read_until_s, read_until_s)
         if is_first_of_attempt:
             self._inherited_due_since_s = draft.due_since_s
