@@ -44,7 +44,30 @@ What failed on the way:
 With 10,000 jobs, 50 teams, three priorities and 850 nodes, grants cost 19 µs for each evaluation and 4 ms for each cycle, and 11 µs and 0.03 ms without teams (measured).
 The 1,009 jobs that waited for a quota cost nothing, since only each queue's smallest need is compared.
 
-Not built: stopping a running job. One-subtask jobs cannot be scaled down, so only their admission is limited.
+### Preemption
+
+The first version stopped no job. A trial with 1,000 one-subtask jobs on one node of 2 GiB showed that priorities then decide little in the user's fleet, which is mostly such jobs:
+
+| Step | Jobs of high priority that ran | Jobs of normal priority that ran |
+| --- | --- | --- |
+| The first `apply`, with the high ones last in the file | 2 of 10, and all once the others had been measured | 53 |
+| 20 waiting jobs are raised to `high` | 10 of 30, indefinitely | 82 |
+| A cold start with half of the memory | 29 of 30, indefinitely | 18 |
+
+`apply` now submits by priority, and the control loop preempts. The options for stopping a job:
+
+| Option | Outcome |
+| --- | --- |
+| A rescale to an empty placement | A new path through the coordinator's state machine, which must also flush sinks |
+| The controller cancels and resumes it | `apply`, `--prune` and `submit --wait` would take it for a user's decision, and a failover could leave it cancelled |
+| A flag in the record, which the coordinator sees as a cancellation, and the next start request clears | Chosen. It survives a failover, and adds no state to the coordinator |
+
+A start may overcommit slots, so the first rule, "stop jobs for one that cannot start", never fired in a cluster that lacked only CPU: the job started, and was late. Hence the rule for overloaded nodes.
+Victims stop at different times, so lower priorities start nothing until the favoured job has; otherwise the first victim takes the room back. A job that wants more subtasks preempts nobody, since its demand has no bound.
+The simulator does not apply preemptions.
+
+With it, the same trial ran 10 of 10, then 30 of 30 within 24 s, and 30 of 30 within 30 s of the cold start (measured, one run each). The 18 promoted jobs displaced 48, since an unmeasured worker reserves 64 MiB and a measured one 22;
+29 of them ran again within 25 s. The first cold start took 80 s: coordinators had restarted jobs of any priority, the full node then refused a start, and a refusing node is avoided for 60 s. So stalled jobs of lower priorities are now preempted at once.
 
 ## Tokens
 

@@ -55,3 +55,31 @@ def test_backfill_gives_its_slots_to_another_job_and_takes_them_again(tmp_path):
         fleet.client.cancel_job("live")
         wait_until(lambda: get_parallelism(backfill) == 4)
         backfill.verify_output()
+
+
+def test_job_stops_for_one_of_a_higher_priority_and_resumes_after_a_failover(tmp_path):
+    with start_cluster(tmp_path, max_nodes=1, node_size=NodeSize(slot_count=2), controller_count=2) as cluster:
+        fleet = FleetDirectory(cluster, tmp_path / "fleet")
+        fleet.teams = {"ads": {"slot_quota": 1}}
+        backfill = fleet.add_job("ads.backfill", {"cost_us": 1000}, priority="low", bounds={"count": "2:2"})
+        fleet.apply_fleet()
+        backfill.log.set_rate(1000)
+        wait_until(backfill.output.read_records)
+        live = fleet.add_job("ads.live", {"cost_us": 1000}, bounds={"count": "2:2"})
+        assert fleet.apply_fleet() == {"ads.live": "create"}
+        [entry] = wait_until(
+            lambda: [each for each in fleet.client.get_history("ads.backfill") if each.action == "preempt"]
+        )
+        live.log.set_rate(1000)
+        wait_until(live.output.read_records)
+        backfill.log.set_rate(0)
+        status = fleet.client.get_job("ads.backfill").status
+        assert (status.state, status.subtask_count) == ("pending", 0) and status.freshness_s > 0
+        assert entry.reason.startswith("ads.live has the priority normal")
+
+        cluster.controllers[cluster.controller_urls.index(fleet.client.leader_url)].kill()
+        wait_until(lambda: "Team 'ads' has reached its slot_quota of 1." in explain_job(fleet, "ads.backfill"))
+        assert fleet.apply_fleet() == {}
+        live.verify_output()
+        fleet.client.cancel_job("ads.live")
+        backfill.verify_output()

@@ -28,6 +28,7 @@ class FakeCluster:
         self.hung_node_ids, self.aborts_rescales = set(), False
         self.refusing_node_ids = set()
         self.is_catching_up = False
+        self.preempted, self.get_stop_delay_s, self._stop_times_s = [], lambda: 0, {}
 
     def submit_job(self, name, parallelism, reserved_slots, state_bytes=0):
         demand = {"events": GroupDemand(parallelism, reserved_slots, state_bytes)}
@@ -88,6 +89,7 @@ class FakeCluster:
             refusing_ids = self.refusing_node_ids & {slot.node_id for slot in added_slots}
             self.loop.record_refusal(action.job, refusing_ids, now_s + 0.25)
             self.set_view(self.views[action.job], **({} if self.aborts_rescales or refusing_ids else changes))
+        self._apply_preemptions(plan, now_s)
         for _ in range(plan.node_request_count):
             self.nodes[f"n{self.request_count}"] = NodeView(f"n{self.request_count}", CAPACITY, False, self.now_s)
             self.request_count += 1
@@ -95,6 +97,18 @@ class FakeCluster:
         self.rescales += plan.rescales
         self.recorded += plan.decisions
         self.errors |= plan.errors
+
+    def _apply_preemptions(self, plan, now_s):
+        for action in plan.starts:
+            self.set_view(self.views[action.job], is_preempted=False, is_running=True)
+        for name in plan.preempted_jobs:
+            if self.views[name].placement and name not in self._stop_times_s:
+                self.preempted.append(name)
+                self._stop_times_s[name] = now_s + self.get_stop_delay_s()
+                self.set_view(self.views[name], is_preempted=True, is_running=False)
+        for name in [name for name, time_s in self._stop_times_s.items() if time_s <= now_s]:
+            del self._stop_times_s[name]
+            self.set_view(self.views[name], placement=None, generation=self.views[name].generation + 1)
 
 
 def start_cluster(jobs, **settings):

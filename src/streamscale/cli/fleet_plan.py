@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from streamscale.autoscaler.settings import PRIORITIES, Priority
 from streamscale.cli.fleet_file import Fleet, FleetErrors, FleetJob, format_job_key
 from streamscale.cli.fleet_loading import LoadTask, load_jobs
 from streamscale.cli.job_loading import find_submission
@@ -22,6 +23,7 @@ from streamscale.submission.requirements import LOCK_FILE_NAME, get_lock, instal
 from streamscale.team_names import get_team_name
 
 _CONCURRENT_REQUEST_COUNT = 8
+_PARTIAL_OUTCOME = "the listed changes were made, but the cluster refused these"
 
 
 class Change(msgspec.Struct):
@@ -68,9 +70,17 @@ class FleetPlan:
             if change.kind == "team":
                 self._client.set_team_settings(change.name, self._fleet.teams[change.name])
                 on_applied(change)
-        for is_cancellation in (False, True):
-            self._run_for_jobs(apply_job, (name for name in jobs if (jobs[name].action == "cancel") == is_cancellation))
-            self._errors.raise_errors("the listed changes were made, but the cluster refused these")
+        cancelled = {name for name, change in jobs.items() if change.action == "cancel"}
+        # A job starts as soon as it is submitted, and so would take the slots of a later one.
+        for priority in PRIORITIES:
+            names = (name for name in jobs if name not in cancelled and self._get_priority(name) == priority)
+            self._run_for_jobs(apply_job, names)
+        self._errors.raise_errors(_PARTIAL_OUTCOME)
+        self._run_for_jobs(apply_job, sorted(cancelled))
+        self._errors.raise_errors(_PARTIAL_OUTCOME)
+
+    def _get_priority(self, name: str) -> Priority:
+        return self._fleet.jobs[name].options.settings.priority
 
     def _compare_teams(self) -> list[Change]:
         current, changes = {team.name: team.settings for team in self._client.list_teams()}, []

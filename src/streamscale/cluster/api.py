@@ -78,7 +78,7 @@ class HistoryEntry(msgspec.Struct, kw_only=True):
 
     entry_id: str
     time_s: float
-    # submit, rollback, configure, cancel, start, rescale, migrate, recommend, defer, refuse, crash or recovery
+    # submit, rollback, configure, cancel, start, rescale, migrate, recommend, defer, refuse, preempt, crash or recovery
     action: str
     reason: str
     changes: dict[str, tuple[int, int]] = {}  # forward group -> parallelism before and after

@@ -36,12 +36,13 @@ def record_change(record: JobRecord, change_id: int | None = None) -> JobRecord:
 
 def build_definition(record: JobRecord) -> JobDefinition:
     is_deleted, restore = record.desired_state == "deleted", record.restore
+    logged = replace(record, rescale=None, manual_parallelism=None, is_preempted=False)
     return JobDefinition(
         job=record.name,
         job_id=record.job_id,
         change_count=record.change_count,
         change_id=record.change_ids[-1] if record.change_ids else 0,
-        record=b"" if is_deleted else encode_record(replace(record, rescale=None, manual_parallelism=None)),
+        record=b"" if is_deleted else encode_record(logged),
         retention_s=None if is_deleted else record.retention_s,
         version=record.version,
         restore_request_id=restore.request_id if restore else "",

@@ -130,6 +130,8 @@ class JobRecord(msgspec.Struct, frozen=True):
     shard: str  # from choose_shard; never changes
     desired_state: Literal["running", "cancelled", "deleted"] = "running"
     is_finished: bool = False  # the coordinator has cancelled it, at the end of its bounded input
+    # A controller stops it for a job of a higher priority, and clears this with the request that starts it again.
+    is_preempted: bool = False
     checkpoint_interval_s: float = DEFAULT_CHECKPOINT_INTERVAL_S
     is_interval_chosen: bool = False  # by the user; see has_fixed_interval
     retention_s: float | None = None  # committed output is deleted at this age; None keeps it

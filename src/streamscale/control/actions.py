@@ -56,6 +56,7 @@ class CyclePlan(msgspec.Struct):
     starts: list[PlacementAction] = []
     rescales: list[PlacementAction] = []
     withdrawn_jobs: list[str] = []  # their rescales in flight should be aborted, if they still can be
+    preempted_jobs: dict[str, str] = {}  # those that must stop and wait, each with the job that gets its capacity
     node_request_count: int = 0
     released_node_ids: list[str] = []
     # (job, outcome) for the history: each applied decision, and each deferral, refusal and recommendation once.

@@ -21,7 +21,7 @@ from streamscale.team_names import get_team_name
 MIN_RISE_SLOTS = {"team_quota": 0.5, "priority": 1.25}
 # A job counts as short of capacity for this long, which covers the rescales that give it the slots.
 SHORTAGE_TIMEOUT_S = 15.0
-_MAX_NODE_LOAD = 1.2  # above it, as after a recovery on fewer nodes, the node's jobs are short of capacity
+MAX_NODE_LOAD = 1.2  # above it, as after a recovery on fewer nodes, the node's jobs are short of capacity
 
 
 def get_priority_index(job: ManagedJob) -> int:
@@ -37,7 +37,7 @@ def _find_short_jobs(cycle: Cycle) -> set[str]:
             names.add(name)
     for node in cycle.ledger.nodes.values():
         # A pending move hides what its job still uses there.
-        if node.total.final_slots + node.total.waiting_slots > _MAX_NODE_LOAD * node.capacity.slot_count:
+        if node.total.final_slots + node.total.waiting_slots > MAX_NODE_LOAD * node.capacity.slot_count:
             names.update(node.footprints)
     return names
 
@@ -66,6 +66,7 @@ class SlotGrants:
         self.team_quotas: Mapping[str, float] = {}  # in slots, by team; the caller replaces it
         self.grants: dict[str, SlotGrant] = {}  # of the jobs that get less than they ask for
         self.start_needs: dict[str, SlotGrant] = {}  # of the jobs that may not start: the slots that each needs
+        self.max_start_index = math.inf  # of the priorities that may start; lower while jobs are being preempted
         self._settings = settings
         self._cluster_pool = SlotPool()
         self._team_pools = defaultdict[str, SlotPool](SlotPool)
@@ -84,6 +85,25 @@ class SlotGrants:
     def is_lending_slots(self) -> bool:
         """Whether jobs ask for less only until a shortage ends. The nodes that they will need must be kept."""
         return bool(self._shortages) and any(grant.reason == "priority" for grant in self.grants.values())
+
+    def get_fixed_slots(self, name: str) -> float:
+        """Return the slots that only a stop of the job would free."""
+        return request.fixed_slots if (request := self._cluster_pool.requests.get(name)) else 0.0
+
+    def count_free_slots(self, priority: Priority, team: str | None) -> float:
+        """Return the most that a new job can have in its team's pool, or with None in the cluster's.
+
+        A team's only job starts even if its minimum exceeds the quota.
+        """
+        if team is None:
+            is_limited = self._has_higher_priority(priority)
+            return self._cluster_pool.count_free_slots(priority, self._count_max_slots()) if is_limited else math.inf
+        quota, pool = self.team_quotas.get(team), self._team_pools.get(team)
+        return pool.count_free_slots(priority, quota) if quota and pool else math.inf
+
+    def list_team_jobs(self, team: str) -> Iterable[str]:
+        """Return those that count towards its quota."""
+        return self._team_pools[team].requests if team in self._team_pools else ()
 
     def update_capacity(self, settings: ClusterSettings, ready_slots: float) -> bool:
         """Return whether slots have become ready that jobs of different priorities may be waiting for."""
@@ -143,6 +163,8 @@ class SlotGrants:
 
     def _admit_job(self, job: ManagedJob) -> bool:
         name, request = job.view.name, self._build_request(job)
+        if job.view.is_preempted:
+            self._started_names.discard(name)
         job_class = _JobClass(get_team_name(name), request.priority, name in self._started_names)
         if reason := self._find_hold_reason(job_class, request.fixed_slots):
             self.grants.pop(name, None)
@@ -155,13 +177,11 @@ class SlotGrants:
         return True
 
     def _find_hold_reason(self, job_class: _JobClass, fixed_slots: float) -> GrantReason | None:
-        """A team's only job starts even if its minimum exceeds the quota."""
         team, priority, has_started = job_class
-        quota, pool = self.team_quotas.get(team), self._team_pools.get(team)
-        if quota and pool and not has_started and fixed_slots > pool.count_free_slots(priority, quota):
+        if not has_started and fixed_slots > self.count_free_slots(priority, team):
             return "team_quota"
-        free_slots = self._cluster_pool.count_free_slots(priority, self._count_max_slots())
-        return "priority" if fixed_slots > free_slots and self._has_higher_priority(priority) else None
+        is_held = PRIORITIES.index(priority) > self.max_start_index
+        return "priority" if is_held or fixed_slots > self.count_free_slots(priority, None) else None
 
     def _reduce_start(self, job: ManagedJob, now_s: float) -> None:
         """Start within the grant. The job's estimate restores the subtasks that its bounds and its state need."""

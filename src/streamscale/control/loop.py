@@ -17,6 +17,7 @@ from streamscale.control.lost_workers import LostWorkerObserver
 from streamscale.control.node_speeds import NodeSpeeds
 from streamscale.control.overloads import OverloadObserver
 from streamscale.control.pending_moves import PendingMoves
+from streamscale.control.preemption import Preemptor
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
 from streamscale.control.refusals import RefusingNodes
 from streamscale.control.resizing import Resizer, get_queue_position, has_catch_up_subtasks, needs_resizing
@@ -68,6 +69,7 @@ class ControlLoop:
         self._recorded_outcomes: dict[str, object] = {}
         self._shortages = Shortages()
         self.grants = SlotGrants(settings)
+        self._preemptor = Preemptor(self.grants)
 
     @property
     def has_pending_resizes(self) -> bool:
@@ -185,6 +187,7 @@ class ControlLoop:
         self._pending_jobs = waiting_jobs
         self._pending_moves.record_moves(cycle)
         self.grants.record_cycle(cycle)
+        plan.preempted_jobs = self._preemptor.select_jobs(cycle)
         self._withdraw_moves(now_s)
         self._collect_actions(cycle, refusals)
         self.provisioner.plan_nodes(cycle, releasable_node_ids, plan)

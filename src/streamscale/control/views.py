@@ -58,4 +58,6 @@ class JobView(msgspec.Struct, frozen=True):
     version: int = 0  # of the job's code
     worker_memory_bytes: int = 0  # see JobSummary
     large_key_group_bytes: dict[str, list[int]] = {}  # see JobSummary
+    is_preempted: bool = False  # True from the request to stop it for another job until it is started again
+    has_lost_nodes: bool = False  # it has no placement, but its coordinator restarts it on any room that appears
     is_failing: bool = False  # True while it is stalled or failing: only a drain or new bounds move it, by a restart

@@ -22,7 +22,7 @@ from streamscale.cluster.controller.request_outcomes import (
     restore_unsaved_entries,
 )
 from streamscale.cluster.controller.tracked_job import TrackedJob
-from streamscale.cluster.decision_history import describe_decision, describe_outcome, describe_request
+from streamscale.cluster.decision_history import create_entry, describe_decision, describe_outcome, describe_request
 from streamscale.cluster.metadata.base import MAX_VALUE_BYTES
 from streamscale.cluster.records import JobRecord, RescaleRequest, encode_record, get_bounds
 from streamscale.cluster.time_slices import iterate_in_time_slices
@@ -34,6 +34,7 @@ from streamscale.graph.assignment import get_node_ids, get_parallelism
 from streamscale.scheduler.demand import WeightedPlacement, compute_peak_worker_load, get_total_slots
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
 from streamscale.storage.base import ObjectStore
+from streamscale.team_names import get_team_name
 
 # No job is started beyond this many unwritten requests, so that a rescale never waits behind thousands of starts.
 MAX_PENDING_WRITES = 500
@@ -156,6 +157,8 @@ class AutoscalingDriver:
                 self._request_placement(self._table.jobs[action.job], action)
         for name in plan.withdrawn_jobs:
             self._withdraw_request(self._table.jobs[name])
+        async for name, favored_name in iterate_in_time_slices(plan.preempted_jobs.items()):
+            self._preempt_job(self._table.jobs[name], self._table.jobs[favored_name])
         self._log_speed_changes()
         slow_node_ids = [key for key in plan.released_node_ids if self.loop.get_node_speed(key) < SLOW_NODE_SPEED]
         self._nodes.health.record_unhealthy_nodes(slow_node_ids, now_s)
@@ -248,12 +251,15 @@ class AutoscalingDriver:
     def _request_placement(self, job: TrackedJob, action: PlacementAction) -> None:
         is_outdated = job.name in self._table.changed_names
         self._table.changed_names.add(job.name)
-        if is_outdated or job.request or job.record.desired_state != "running":
+        is_stopping = job.record.is_preempted and job.placement
+        if is_outdated or job.request or job.record.desired_state != "running" or is_stopping:
             return
         now_s, record, parallelism = time.time(), job.record, get_parallelism(action.placement)
         reason = action.reason
         if job.summary and job.summary.lost_nodes:
             reason = f"Subtasks were lost with {', '.join(job.summary.lost_nodes)}."
+        elif record.is_preempted:
+            reason = "There is room for the job again."
         entry = describe_request(now_s, reason, job.parallelism, parallelism, self.explain_job(job.name))
         loads = {
             name: SubtaskLoad(action.subtask_loads[name], group.subtask_bytes, group.worker_memory_bytes)
@@ -278,7 +284,7 @@ class AutoscalingDriver:
             is_drain=action.is_drain,
         )
         manual_parallelism = None if action.cause == "manual" else record.manual_parallelism
-        record = replace(record, rescale=request, manual_parallelism=manual_parallelism)
+        record = replace(record, rescale=request, manual_parallelism=manual_parallelism, is_preempted=False)
         if (size_bytes := len(encode_record(record))) > MAX_VALUE_BYTES:
             raise InvalidInputError(
                 f"the job record with a rescale request has {size_bytes} bytes; the limit is {MAX_VALUE_BYTES}"
@@ -306,6 +312,15 @@ class AutoscalingDriver:
         if request and not request.is_withdrawn and not job.is_writing_request:
             logger.info("withdrawing a rescale", job=job.name, rescale_id=request.rescale_id)
             self._start_write(job, replace(job.record, rescale=replace(request, is_withdrawn=True)))
+
+    def _preempt_job(self, job: TrackedJob, favored: TrackedJob) -> None:
+        record = job.record
+        if job.placement and not (job.request or job.is_writing_request or record.is_preempted):
+            # The reason does not name a job that the team may not see.
+            other = favored.name if get_team_name(favored.name) == get_team_name(job.name) else "Another job"
+            reason = f"{other} has the priority {favored.record.settings.priority}, and needs the capacity of this job."
+            self._archive.add_entry(job.name, create_entry(time.time(), "preempt", reason))
+            self._start_write(job, replace(record, is_preempted=True))
 
     def _log_speed_changes(self) -> None:
         previous, self._logged_speeds = (

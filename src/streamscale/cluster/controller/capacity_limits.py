@@ -7,9 +7,8 @@ from streamscale.team_names import get_team_name
 
 def describe_pending_job(loop: ControlLoop, name: str, provisioning_error: str, node_count: int) -> str:
     if need := loop.grants.start_needs.get(name):
-        return (
-            f"Waiting for slots. {_describe_limit(loop, name, need.reason)} This job needs {need.slots:.2f} to start."
-        )
+        limit = _describe_limit(loop, name, need.reason)
+        return f"Waiting for slots. {limit} This job needs {max(need.slots, 0.01):.2f} to start."
     if provisioning_error:
         return f"Waiting for nodes: {provisioning_error}"
     is_full = node_count >= loop.settings.max_nodes

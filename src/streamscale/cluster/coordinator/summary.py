@@ -75,7 +75,7 @@ def _describe_state(
     if store_error:
         return "stalled", store_error
     if not context.committed.deployment.assignment.placement:
-        if context.record.desired_state != "running":
+        if context.record.desired_state != "running" and not context.record.is_preempted:
             return "cancelled", ""
         if (start := context.rescale) and not start.old_parallelism and start.failure.startswith(DISK_ERROR_PREFIX):
             return "pending", start.failure

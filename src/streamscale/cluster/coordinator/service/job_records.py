@@ -17,7 +17,7 @@ _RETRY_DELAY_S = 0.2
 
 
 class JobRecords:
-    """on_record is called with each new record and its revision. A job that is being deleted appears as cancelled."""
+    """on_record is called with each new record and its revision. A deleted or preempted job appears as cancelled."""
 
     def __init__(
         self,
@@ -111,6 +111,6 @@ class JobRecords:
             record = decode_record(entry.value, JobRecord)
             self._records[name] = (record, entry.revision)
             if record.shard not in self.filters or self.filters[record.shard](record):
-                if record.desired_state == "deleted":
+                if record.desired_state == "deleted" or record.is_preempted:
                     record = msgspec.structs.replace(record, desired_state="cancelled")
                 self._on_record(record, entry.revision)
