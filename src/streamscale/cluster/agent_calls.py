@@ -46,14 +46,20 @@ Call = SetPackages | CheckPackages | ProfileWorkers
 
 async def call_agent(address: str, credentials: Credentials, call: Call) -> Reply:
     """Raise OSError if the agent is unreachable."""
+    reply = await send_request(address, credentials, CALL_PREFIX + msgspec.msgpack.encode(call))
+    return msgspec.msgpack.decode(reply, type=Reply)
+
+
+async def send_request(address: str, credentials: Credentials, request: bytes) -> bytearray:
+    """Send one frame to an agent's port, and return the frame that answers it. Raise OSError if there is none."""
     frames: asyncio.Queue[bytearray | None] = asyncio.Queue()
     async with asyncio.timeout(_TIMEOUT_S):
         connection = await connect(
             address, credentials, lambda _, frame: frames.put_nowait(frame), lambda _: frames.put_nowait(None)
         )
         with closing(connection):
-            connection.send([CALL_PREFIX, msgspec.msgpack.encode(call)])
+            connection.send([request])
             reply = await frames.get()
     if reply is None:
         raise ConnectionError(f"the agent at {address} did not reply")
-    return msgspec.msgpack.decode(reply, type=Reply)
+    return reply

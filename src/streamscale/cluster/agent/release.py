@@ -3,18 +3,14 @@
 Only the agent can tell, without a race against a coordinator's reservation, that its node is empty.
 """
 
-import asyncio
 from collections.abc import Callable
-from contextlib import closing
 
 import msgspec
 
-from streamscale.cluster.agent_calls import CALL_PREFIX, MAX_CALL_BYTES
+from streamscale.cluster.agent_calls import CALL_PREFIX, MAX_CALL_BYTES, send_request
 from streamscale.transport.connection import Connection, FrameHandler
 from streamscale.transport.credentials import Credentials
-from streamscale.transport.endpoints import Listener, connect, listen
-
-_TIMEOUT_S = 3.0
+from streamscale.transport.endpoints import Listener, listen
 
 
 class _Request(msgspec.Struct):
@@ -55,14 +51,4 @@ async def serve_release_requests(
 
 
 async def _send_request(address: str, credentials: Credentials, request: _Request) -> bool:
-    frames: asyncio.Queue[bytearray | None] = asyncio.Queue()
-    async with asyncio.timeout(_TIMEOUT_S):
-        connection = await connect(
-            address, credentials, lambda _, frame: frames.put_nowait(frame), lambda _: frames.put_nowait(None)
-        )
-        with closing(connection):
-            connection.send([msgspec.msgpack.encode(request)])
-            reply = await frames.get()
-    if reply is None:
-        raise ConnectionError(f"node {request.node_id} did not reply at {address}")
-    return msgspec.msgpack.decode(reply, type=bool)
+    return msgspec.msgpack.decode(await send_request(address, credentials, msgspec.msgpack.encode(request)), type=bool)
