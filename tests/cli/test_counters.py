@@ -46,7 +46,7 @@ def test_counters_sum_over_workers_and_keep_rising_through_a_rescale_and_a_crash
         append_events(1000)
         rescale_and_wait(job.client, "counter", {"inspect": 3})
         append_events(2000)
-        next(iter(cluster.get_agents().values())).kill()
+        cluster.get_agents()[next(node.node_id for node in job.client.list_nodes() if node.jobs)].kill()
         wait_until(lambda: any(entry.action == "recovery" for entry in job.client.get_history("counter")))
         append_events(3000)
 

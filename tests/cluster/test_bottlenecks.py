@@ -50,7 +50,7 @@ def test_status_and_explain_name_the_subtask_of_a_late_job(tmp_path):
         job = CountingJob(cluster)
         job.submit({"cost_us": "2000"}, settings=JobSettings(freshness_target_s=2, paused=True))
         job.log.set_rate(2000)
-        [node] = job.client.list_nodes()
+        [node] = wait_until(job.client.list_nodes)
         expected = f"It waits for subtask 0 of 'count' on node {node.node_id}, which is saturated."
 
         def read_output(command):

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -51,9 +52,11 @@ class UpgradedCluster:
         """Return the highest of the log entries, which coordinators write, and of the agents' bundles."""
         store, log_versions, bundle_versions = self._store, set(), set()
         for path in store.glob("manifests/*/entries/[0-9]*"):
-            log_versions.add(decode_header(path.read_bytes()).version)
+            with suppress(FileNotFoundError):  # The running job truncates its log, and deletes superseded state.
+                log_versions.add(decode_header(path.read_bytes()).version)
         for path in filter(Path.is_file, (*store.glob("state/**/*"), *store.glob("output/**/*"))):
-            bundle_versions.add(path.read_bytes()[4])
+            with suppress(FileNotFoundError):
+                bundle_versions.add(path.read_bytes()[4])
         return max(log_versions), max(bundle_versions)
 
     def read_output(self, environment):

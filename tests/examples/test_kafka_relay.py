@@ -95,6 +95,7 @@ def test_missing_topic_and_oversized_record_stall_the_job_and_lose_nothing(kafka
         reason = wait_for_stall("max.message.bytes of Kafka topic 'created-later' is 2000", min_freshness_s=0)
         arguments = re.search("`streamscale (.*?)`", reason)[1].split()
         run_command(*arguments, "--directory", cluster.directory.root, check=True)
-        assert wait_until(lambda: kafka.read_records("created-later")) == [{"id": 0, "count": 1}, {"id": 2, "count": 3}]
-        (letter,) = OutputReader(client, JOB_NAME, "dead-letters").read_records()
+        wait_until(lambda: len(kafka.read_records("created-later")) >= 2)  # They can be in different checkpoints.
+        assert kafka.read_records("created-later") == [{"id": 0, "count": 1}, {"id": 2, "count": 3}]
+        (letter,) = wait_until(OutputReader(client, JOB_NAME, "dead-letters").read_records)
         assert letter["record"]["id"] == 1

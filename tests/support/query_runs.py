@@ -22,6 +22,12 @@ def list_workers(cluster):
     return [worker for agent in agents for fork_server in agent.children() for worker in fork_server.children()]
 
 
+def kill_workers(cluster):
+    for worker in list_workers(cluster):
+        with suppress(psutil.NoSuchProcess):  # A rescale's removed worker exits by itself.
+            worker.kill()
+
+
 def wait_until_finished(client, name):
     def is_finished():
         status = client.get_job(name).status
@@ -62,9 +68,7 @@ def run_with_faults(cluster, directory, query_input, queries):
             groups = client.get_job(name).graph.groups
             rescale_and_wait(client, name, dict.fromkeys(groups, 2))
         elif index == 2:
-            for worker in list_workers(cluster):
-                with suppress(psutil.NoSuchProcess):
-                    worker.kill()
+            kill_workers(cluster)
         if index < 3:
             wait_until(partial(is_mostly_read, topics), TIMEOUT_S, f"{name} to read its input", interval_s=0.2)
     submit_job("yes")

@@ -2,7 +2,7 @@
 
 from streamscale.autoscaler.settings import JobSettings
 from tests.support.cluster import OutputReader, rescale_and_wait, start_cluster, submit_file
-from tests.support.query_runs import list_workers
+from tests.support.query_runs import kill_workers
 from tests.support.waiting import wait_until
 
 JOB = """
@@ -48,6 +48,5 @@ def test_table_loads_first_takes_tombstones_and_survives_a_rescale_and_a_crash(k
         wait_until(lambda: look_up_items([0, 1]) == {0: 3, 1: None})
         rescale_and_wait(client, name, {"lookup": 3, "prices": 2})
         assert look_up_items(items) == {item: expected[item] for item in items}
-        for worker in list_workers(cluster):
-            worker.kill()
+        kill_workers(cluster)
         assert look_up_items(items) == {item: expected[item] for item in items}
