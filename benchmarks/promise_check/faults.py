@@ -52,6 +52,7 @@ SHIFT_FAULT_KINDS = [
     ("shift-coordinator", 18, PROCESS_ACTIONS),
     ("interim-lender", 7, ("kill", "kill-workers", "pause")),
     ("interim-borrower", 7, ("kill", "kill-workers", "pause")),
+    ("interim-loan", 4, ONE_WAY_ACTIONS),
     ("interim-shift-coordinator", 5, ("kill", "pause")),
     ("controllers", 5, ("kill",)),
 ]

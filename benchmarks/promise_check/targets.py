@@ -69,7 +69,7 @@ class TargetCatalog:
                 return list(filter(None, targets))
             case "lender" | "borrower" | "loan" | "shift-coordinator":
                 return self._list_loan_targets(role, action, self._shift_log.wait_for_loan(LOAN_TIMEOUT_S))
-            case "interim-lender" | "interim-borrower" | "interim-shift-coordinator":
+            case "interim-lender" | "interim-borrower" | "interim-loan" | "interim-shift-coordinator":
                 self._administrator.request_interim_assignment()
                 entry = self._shift_log.wait_for_loan(INTERIM_TIMEOUT_S, is_interim=True)
                 return self._list_loan_targets(role.removeprefix("interim-"), action, entry)

@@ -46,3 +46,13 @@ def map_owning_workers(assignment: Assignment, group: str, other: Assignment) ->
     indexes = index_workers(other.placement[group])
     workers = np.array([indexes.get(slot, NO_WORKER) for slot in assignment.placement[group]], np.uint16)
     return workers[assignment.get_owners(group)]
+
+
+def assign_loans(assignment: Assignment, loans: Shift) -> Assignment:
+    """Return assignment with the borrowers of loans as owners."""
+    all_owners = dict(assignment.owners)
+    for group, moves in loans.items():
+        slots = assignment.placement[group]
+        subtasks = np.array([slots.index(slot) for slot in index_workers(slots)], "<u2")
+        all_owners[group] = subtasks[moves.apply_to(get_owning_workers(assignment, group))].tobytes()
+    return msgspec.structs.replace(assignment, owners=all_owners)

@@ -359,7 +359,7 @@ def test_recovery_leaves_one_of_two_nodes_that_cannot_reach_each_other(cluster, 
 def test_planning_in_steps_starts_over_if_a_recovery_changes_the_assignment(cluster, monkeypatch):
     monkeypatch.setattr(planning, "STEP_DURATION_S", 1e-9)
     context, request = cluster.list_coordinators()[0].core.jobs[JOB].context, cluster.build_request(LARGER_PLACEMENT)
-    planner = planning.AssignmentPlanner(context, request)
+    planner = planning.AssignmentPlanner(context, request, {})
     assert planner.run_step() is None and planner.is_valid_for(request)
     cluster.agents["b"].crash()
     cluster.run_until(lambda: cluster.summary.placement != INITIAL_PLACEMENT)

@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from streamscale.cluster.coordinator.rescaling.loans import MAX_RETURN_BYTES, RescaleLoans
+from streamscale.cluster.coordinator.rescaling.loans import MAX_REMAINING_BYTES, MAX_RETURN_BYTES, RescaleLoans
 from streamscale.cluster.coordinator.shifting.balance import GroupBalancer, GroupCosts, GroupLoans, WorkerLimits
 from streamscale.cluster.coordinator.shifting.costs import UNMEASURED_COST_FACTOR
 from streamscale.graph.assignment import Assignment, Slot
@@ -66,6 +66,7 @@ def test_empty_subtask_borrows_ahead_of_its_download_and_keeps_its_loans():
         assert rescale.get_prefetch_epoch() == math.inf
         rescale.handle_report(SLOTS[2], LoanDownloads(1, epoch, {"count": 0}), 0.0)
     loans.is_filled[2] = True
+    rescale.handle_report(SLOTS[2], LoanDownloads(1, 14, {"count": 0}), 0.0)
     rescale.finish_filling_if_due(0.0)
     assert (rescale.get_prefetch_epoch(), rescale.kept_bytes) == (13, 8 * KEY_GROUP_BYTES)
     assert rescale.get_kept_loans()["count"].apply_to(loans.owners)[::8].tolist() == [0, 2, 1]
@@ -108,11 +109,12 @@ def test_key_group_that_returns_from_another_borrower_does_not_prolong_the_filli
     loans, rescale = start_scale_up()
     apply_shift(loans, rescale, 9, {16: 1})
     assert apply_shift(loans, rescale, 10, plan_fill(loans)) == 15
-    rescale.finish_filling_if_due(0.0)
     apply_shift(loans, rescale, 11, {16: 0})
-    assert 16 not in plan_fill(loans)
-    assert apply_shift(loans, rescale, 12) == 0 and rescale.is_filling
-    rescale.handle_report(SLOTS[2], LoanDownloads(1, 12, {"count": 0}), 0.0)
+    rescale.handle_report(SLOTS[2], LoanDownloads(1, 11, {"count": MAX_REMAINING_BYTES + 1}), 0.0)
+    rescale.finish_filling_if_due(0.0)
+    assert rescale.is_filling
+    rescale.handle_report(SLOTS[2], LoanDownloads(1, 12, {"count": 100}), 0.0)
+    assert rescale.limit_borrowers("count", np.zeros(3))[2] == MAX_REMAINING_BYTES - 100
     rescale.finish_filling_if_due(0.0)
     assert (rescale.get_prefetch_epoch(), rescale.kept_bytes) == (10, 15 * KEY_GROUP_BYTES)
 
@@ -120,8 +122,8 @@ def test_key_group_that_returns_from_another_borrower_does_not_prolong_the_filli
 def test_prefetch_takes_over_from_a_download_that_makes_no_progress():
     loans, rescale = start_rescale(build_assignment([0, 0, 1]), build_assignment([0, 2, 1]))
     apply_shift(loans, rescale, 10, {8: 2})
-    rescale.handle_report(SLOTS[2], LoanDownloads(1, 10, {"count": 100}), 1.0)
-    rescale.handle_report(SLOTS[2], LoanDownloads(1, 11, {"count": 100}), 30.0)
+    rescale.handle_report(SLOTS[2], LoanDownloads(1, 10, {"count": KEY_GROUP_BYTES - 1}), 1.0)
+    rescale.handle_report(SLOTS[2], LoanDownloads(1, 11, {"count": KEY_GROUP_BYTES - 1}), 30.0)
     rescale.finish_filling_if_due(31.0)
     assert not rescale.get_kept_loans()
     assert apply_shift(loans, rescale, 12) == 1

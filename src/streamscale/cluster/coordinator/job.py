@@ -430,7 +430,8 @@ class JobMachine:
         if not context.deployment.assignment.placement and now_s < self._retries.retry_at_s:
             return None
         if planner is None or not planner.is_valid_for(request):
-            planner = AssignmentPlanner(context, request)
+            loans = state.attempt.shifts.describe_filled_loans() if isinstance(state, Running) else {}
+            planner = AssignmentPlanner(context, request, loans)
         if (target := planner.run_step()) is None:
             self._planner = planner
             return None

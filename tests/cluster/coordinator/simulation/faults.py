@@ -116,7 +116,7 @@ class RandomRun:
         return self.cluster.build_request(placement, new_bounds=new_bounds, mode=mode)
 
 
-def run_random_faults(seed, has_shifts=False):
+def run_random_faults(seed, has_shifts=False, run_type=RandomRun):
     """Raise AssertionError if a promise is broken. Return the commits of the run."""
     # Frequent snapshots make a paused coordinator write entries that were truncated.
     with (
@@ -125,7 +125,7 @@ def run_random_faults(seed, has_shifts=False):
         # The job is too shallow for the usual lead.
         mock.patch.object(deferral, "_LEAD_EPOCH_COUNT", [3, 1, 1][seed % 3]),
     ):
-        run = RandomRun(seed)
+        run = run_type(seed)
         if has_shifts:
             run.cluster.data.get_work_s = lambda slot, epoch: Random(f"{slot} {epoch // 8}").choice([0.02, 0.05, 0.5])
         run.run()

@@ -12,6 +12,7 @@ import numpy as np
 
 from streamscale.checkpoint.receipts import SinkReceipt
 from streamscale.checkpoint.references import ObjectRange, OutputInfo, OutputRef, SegmentInfo, SegmentRef
+from streamscale.cluster.coordinator.rescaling.loans import MAX_REMAINING_BYTES
 from streamscale.graph.shifts import get_owning_workers, index_workers, map_owning_workers
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.protocol import worker as protocol
@@ -312,7 +313,8 @@ class ModelWorker:
                     self._state[key_group].append((start.epoch, event))
                     self._output.append((key_group, event, len(self._state[key_group])))
         if start.is_checkpoint and self._slot in self._placements[start.generation]["count"] and not owned[2]:
-            remaining_bytes = sum(0 <= start.epoch - self._shifted_epochs.get(each, -9) < 3 for each in owned[1])
+            uncopied_count = sum(0 <= start.epoch - self._shifted_epochs.get(each, -9) < 3 for each in owned[1])
+            remaining_bytes = uncopied_count * (MAX_REMAINING_BYTES + 1)
             self._emit(protocol.LoanDownloads(self.attempt, start.epoch, {"count": remaining_bytes}))
         done = self._build_report(start, partitions, {index: data.cuts[key][index] for index in indexes}, owned[1])
         self._emit(protocol.Failed(self.attempt, data.error, is_persistent=True) if data.error else done)

@@ -20,6 +20,8 @@ from streamscale.protocol.worker import LoanDownloads
 MAX_RETURN_BYTES = 64 << 20
 # Of a new subtask's state: what it may borrow ahead of its download. Its records read those values on demand.
 _UNCOPIED_FRACTION, _MIN_UNCOPIED_BYTES = 0.25, 64 << 20
+# A download with this much left ends while the rescale waits for the commit of the loans. It counts as complete.
+MAX_REMAINING_BYTES = 16 << 20
 # The prefetch takes over after this long without a further loan, or without progress of a download.
 _LOAN_TIMEOUT_S, _DOWNLOAD_TIMEOUT_S = 3.0, 30.0
 
@@ -35,7 +37,7 @@ class _Download:
         return self.reported_bytes + sum([size_bytes for _, size_bytes in self.unreported_loans])
 
     def is_complete(self) -> bool:
-        return not (self.reported_bytes or self.unreported_loans)
+        return self.count_bytes() <= MAX_REMAINING_BYTES
 
 
 class RescaleLoans:
@@ -55,6 +57,11 @@ class RescaleLoans:
         self._loans = {group: each for group, each in loans.items() if group in stateful_groups}
         self._workers = {group: index_workers(current.placement[group]) for group in self._loans}
         self._downloads = defaultdict[tuple[str, int], _Download](_Download)  # by group and worker
+        # The empty workers whose download has not been complete since they were filled. Shifts keep returning and
+        # offering a few more key groups, so the others may borrow only as much as leaves their download complete.
+        self._unfinished = {
+            (group, worker) for group, each in self._loans.items() for worker in np.flatnonzero(each.is_empty).tolist()
+        }
         self._kept = {group: np.zeros(len(each.owners), bool) for group, each in self._loans.items()}
         self._is_leaving = {}  # by group and worker
         self._unsettled_groups = set(self._loans)  # those that may have a loan which must return
@@ -63,7 +70,7 @@ class RescaleLoans:
         for group, each in loans.items():
             each.next_owners, each.is_filling = map_owning_workers(target, group, current), bool(each.is_empty.any())
             if group in self._loans:
-                each.is_filled = ~each.is_empty
+                each.is_filled[:] = False
                 each.excluded_borrowers, remaining = each.next_owners, set(target.placement[group])
                 self._is_leaving[group] = np.array([slot not in remaining for slot in self._workers[group]])
         self.is_filling = any(each.is_filling for each in self._loans.values())
@@ -92,10 +99,13 @@ class RescaleLoans:
     def handle_report(self, slot: Slot, report: LoanDownloads, now_s: float) -> None:
         for group, remaining_bytes in report.remaining_bytes.items():
             if slot in self._workers.get(group, ()):
-                download = self._downloads[group, self._workers[group][slot]]
+                download = self._downloads[group, worker := self._workers[group][slot]]
                 previous_bytes, download.reported_bytes = download.count_bytes(), remaining_bytes
                 download.unreported_loans = [each for each in download.unreported_loans if each[0] > report.epoch]
-                self._progress_at_s = now_s if download.count_bytes() < previous_bytes else self._progress_at_s
+                if download.count_bytes() < previous_bytes:
+                    self._record_progress(group, worker, now_s)
+                if download.is_complete() and self._loans[group].is_filled[worker]:
+                    self._unfinished.discard((group, worker))
 
     def limit_borrowers(self, group: str, free_bytes: Floats) -> Floats:
         """Return, by worker, how much more state it may borrow. An empty one has a reservation for its loans."""
@@ -105,6 +115,7 @@ class RescaleLoans:
         for worker in np.flatnonzero(loans.is_empty).tolist() if loans.is_filling else ():
             sizes = loans.state_bytes[loans.next_owners == worker]
             max_bytes = max(_MIN_UNCOPIED_BYTES, _UNCOPIED_FRACTION * sizes.sum(), sizes.max(initial=0))
+            max_bytes = max_bytes if (group, worker) in self._unfinished else MAX_REMAINING_BYTES
             free_bytes[worker] = max_bytes - self._downloads[group, worker].count_bytes()
         return free_bytes
 
@@ -132,19 +143,13 @@ class RescaleLoans:
         for worker in np.unique(holders[is_lent]).tolist():
             size_bytes = int(loans.state_bytes[is_lent & (holders == worker)].sum())
             self._downloads[group, worker].unreported_loans.append((epoch, size_bytes))
-            self._progress_at_s = now_s
+            self._record_progress(group, worker, now_s)
 
     def finish_filling_if_due(self, now_s: float) -> None:
-        """The loans stop once each subtask is filled. Shifts would otherwise keep returning and offering a few more."""
-        if not self.is_filling:
+        if not self.is_filling or (self._unfinished and now_s < self._progress_at_s + _LOAN_TIMEOUT_S):
             return
-        is_filled = all(each.is_filled.all() for each in self._loans.values())
-        for loans in self._loans.values() if is_filled else ():
-            loans.is_filling = False
-        timeout_s = _DOWNLOAD_TIMEOUT_S
-        if all(download.is_complete() for download in self._downloads.values()):
-            timeout_s = 0 if is_filled else _LOAN_TIMEOUT_S
-        if now_s < self._progress_at_s + timeout_s:
+        is_downloading = not all(self._downloads[each].is_complete() for each in self._unfinished)
+        if is_downloading and now_s < self._progress_at_s + _DOWNLOAD_TIMEOUT_S:
             return
         self.is_filling = False
         for group, loans in self._loans.items():
@@ -152,6 +157,10 @@ class RescaleLoans:
             self._kept[group] = (loans.holders == loans.next_owners) & (loans.is_empty & is_complete)[loans.holders]
             self.kept_bytes += int(loans.state_bytes[self._kept[group]].sum())
             loans.is_filling = False
+
+    def _record_progress(self, group: str, worker: int, now_s: float) -> None:
+        if (group, worker) in self._unfinished:
+            self._progress_at_s = now_s
 
     def _has_due_returns(self) -> bool:
         self._unsettled_groups = {group for group in self._unsettled_groups if self._select_due_returns(group).any()}
@@ -161,7 +170,7 @@ class RescaleLoans:
         """A borrower that leaves hands the other key groups over to their next owners."""
         loans = self._loans[group]
         is_prefetched = (loans.holders == loans.next_owners) & ~self._kept[group]
-        is_prefetched &= ~(loans.is_empty[loans.holders] & self.is_filling)
+        is_prefetched &= ~(loans.is_empty[loans.holders] & loans.is_filling)
         is_left_behind = self._is_leaving[group][loans.holders] & (loans.next_owners == loans.owners)
         is_due: KeyGroupMask = (loans.holders != loans.owners) & (is_prefetched | is_left_behind)
         return is_due

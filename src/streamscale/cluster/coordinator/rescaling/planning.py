@@ -4,6 +4,7 @@ from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.records import RescaleRequest
 from streamscale.graph.assignment import Assignment, Placement
 from streamscale.graph.balancing import KeyGroupStats, build_assignment
+from streamscale.graph.shifts import Shift, assign_loans
 
 # A step ends with the forward group at which its estimated CPU time reaches this.
 STEP_DURATION_S = 0.02
@@ -27,10 +28,13 @@ def get_balancing_stats(context: JobContext, placement: Placement) -> dict[str, 
 
 
 class AssignmentPlanner:
-    def __init__(self, context: JobContext, request: RescaleRequest) -> None:
+    """filled_loans are those of an interim assignment's empty subtasks, which should keep what they have downloaded."""
+
+    def __init__(self, context: JobContext, request: RescaleRequest, filled_loans: Shift) -> None:
         self._context = context
         self._request = request
         self._current = context.deployment.assignment
+        self._previous = assign_loans(self._current, filled_loans)
         self._stats = get_balancing_stats(context, request.placement)
         is_unchanged = (request.placement, request.shares) == (self._current.placement, self._current.shares)
         self._owners = dict(self._current.owners) if request.new_bounds and is_unchanged else {}
@@ -45,7 +49,8 @@ class AssignmentPlanner:
         for group in [group for group in placement if group not in self._owners]:
             if duration_s >= STEP_DURATION_S:
                 return None
-            balanced = build_assignment(0, {group: placement[group]}, key_group_count, current, self._stats, shares)
+            slots = {group: placement[group]}
+            balanced = build_assignment(0, slots, key_group_count, self._previous, self._stats, shares)
             self._owners |= balanced.owners
             duration_s += _COST_PER_SUBTASK_S * len(placement[group]) + _COST_PER_KEY_GROUP_S * key_group_count
         if (placement, self._owners, shares) == (current.placement, current.owners, current.shares):

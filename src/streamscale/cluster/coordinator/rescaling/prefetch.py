@@ -20,7 +20,7 @@ from streamscale.cluster.coordinator.rescaling.loans import MAX_RETURN_BYTES, Re
 from streamscale.cluster.coordinator.workers import compute_reservations
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.assignment_change import describe_change, find_involved_slots
-from streamscale.graph.shifts import Shift, get_owning_workers, index_workers
+from streamscale.graph.shifts import assign_loans
 from streamscale.graph.transfer import DEFAULT_LINK_BYTES_PER_S, MAX_PEER_COPY_BYTES, estimate_transfer_s
 from streamscale.protocol.worker import COPY_PART_BYTES, PeerCopy, Prefetch, Prefetched
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED
@@ -65,7 +65,7 @@ class PrefetchRounds:
         self._target = target
         self._loans = loans
         self._kept_loans = loans.get_kept_loans() if loans else {}
-        self._sources = _assign_loans(current, self._kept_loans)  # the workers that have each key group
+        self._sources = assign_loans(current, self._kept_loans)  # the workers that have each key group
         self._involved_slots = find_involved_slots(current, target)
         self._round_count = 0
         self._deadline_s = now_s + ROUND_TIMEOUT_S
@@ -199,16 +199,6 @@ class PrefetchRounds:
         ]
         duration_s = max(*worker_times_s, estimate_transfer_s(max_node_bytes))
         return _Remainder(total_bytes, max_worker_bytes, max_node_bytes, duration_s)
-
-
-def _assign_loans(assignment: Assignment, loans: Shift) -> Assignment:
-    """Return assignment with the borrowers of loans as owners."""
-    all_owners = dict(assignment.owners)
-    for group, moves in loans.items():
-        slots = assignment.placement[group]
-        subtasks = np.array([slots.index(slot) for slot in index_workers(slots)], "<u2")
-        all_owners[group] = subtasks[moves.apply_to(get_owning_workers(assignment, group))].tobytes()
-    return msgspec.structs.replace(assignment, owners=all_owners)
 
 
 def _split_by_node(segments: dict[Slot, list[SegmentRef]], command_bytes: int) -> list[dict[Slot, list[SegmentRef]]]:

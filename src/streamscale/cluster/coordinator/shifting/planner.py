@@ -96,6 +96,14 @@ class ShiftPlanner:
     def count_lent_key_groups(self) -> int:
         return sum([len(loans.lent_key_groups) for loans in self._loans.values()])
 
+    def describe_filled_loans(self) -> Shift:
+        """Return the loans to workers that own nothing."""
+        return {
+            group: describe_moves(each.owners, np.where(each.is_empty[each.holders], each.holders, each.owners))
+            for group, each in self._loans.items()
+            if each.is_empty.any()
+        }
+
     def needs_checkpoint(self, last_checkpoint_s: float, now_s: float, delays_rescale: bool = False) -> bool:
         """Shifts come in series, and each can follow only a checkpoint that started before its cause was known."""
         interval_s = max(_MIN_SHIFT_INTERVAL_S, CHECKPOINT_INTERVAL_PER_WORKER_S * len(self._costs.slots))
