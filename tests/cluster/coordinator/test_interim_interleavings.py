@@ -87,6 +87,8 @@ def test_subtask_keeps_its_loans_if_a_larger_scale_up_replaces_its_own(cluster):
     cluster.change_record(rescale=replace(request, is_withdrawn=True))
     cluster.run_until(lambda: cluster.record.rescale is None)
     borrowed = np.flatnonzero(shifts._loans["count"].holders)
+    cluster.data.key_group_bytes = np.full(GRAPH.key_group_count, 1000, "<i8")  # Empty ones are assigned round-robin.
+    cluster.scheduler.run_for(5)
     assert cluster.run_rescale(parse_placement("a0", "b0 c0 d0")).outcome == "completed"
     owned = np.flatnonzero(shifts._assignment.get_owners("count") == 1)
     assert len(owned) == 2 and np.isin(owned, borrowed).all()
