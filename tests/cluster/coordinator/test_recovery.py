@@ -62,6 +62,10 @@ def test_spare_slot_and_survivors_divide_two_lost_subtasks():
     assert (Counter(node_ids), node_ids[2:4]) == (dict.fromkeys("abc", 2), "ab")
 
 
+def test_idle_node_that_the_job_has_left_for_its_speed_gets_no_lost_key_group():
+    assert recover_job("x0 a0 b0", "abc", node_speeds={"c": 0.6}) == "aabbab"
+
+
 def test_slow_survivor_gets_no_lost_key_group():
     assert recover_job("x0 a0 b0", "ab", node_speeds={"a": 0.5}) == "babbab"
 

@@ -10,7 +10,7 @@ from streamscale.cluster.coordinator.recovery.slow_nodes import find_slow_nodes,
 from streamscale.cluster.coordinator.recovery.start_spreading import MAX_SPREAD_JOB_SLOTS
 from streamscale.cluster.coordinator.rescaling.planning import get_balancing_stats
 from streamscale.cluster.coordinator.rescaling.state_fit import list_overfull_nodes
-from streamscale.graph.assignment import Assignment, get_node_ids
+from streamscale.graph.assignment import Assignment
 from streamscale.graph.balancing import KeyGroupStats, build_recovery_assignment
 from streamscale.scheduler.demand import (
     WORKER_MEMORY_BYTES,
@@ -81,8 +81,7 @@ def _plan_assignment(
         stats = get_balancing_stats(context, target.placement)
         assignment = build_recovery_assignment(0, target.placement, target.shares, current, stats)
         if not (overfull_ids := list_overfull_nodes(context, assignment)):
-            used_ids = get_node_ids(target.placement)
-            speeds = {key: speed for key, speed in current.node_speeds.items() if key in used_ids}
+            speeds = {key: speed for key, speed in current.node_speeds.items() if key in nodes}
             return replace(assignment, generation=context.allocate_generation(), node_speeds=speeds)
         # The search assumes that a subtask's state is in proportion to its share.
         if not any(resources[node_id].free_disk_bytes for node_id in overfull_ids):

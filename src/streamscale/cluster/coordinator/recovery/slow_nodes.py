@@ -6,7 +6,7 @@ The first epochs wait for the last receiver, and a slow node would have to lend 
 from collections.abc import Container
 
 from streamscale.cluster.coordinator.context import JobContext
-from streamscale.graph.assignment import get_slot_shares
+from streamscale.graph.assignment import get_node_ids, get_slot_shares
 from streamscale.scheduler.demand import WeightedPlacement, divide_among_subtasks
 from streamscale.scheduler.job_model import SMALL_STATE_BYTES
 
@@ -15,10 +15,12 @@ _MAX_SLOW_SPEED = 0.8
 
 
 def find_slow_nodes(context: JobContext) -> set[str]:
-    """A job with small state has none, since shifts or a move correct its recovery at once."""
-    if not context.shift_history or sum(context.measurements.state_bytes.values()) <= SMALL_STATE_BYTES:
-        return set()
-    speeds = context.shift_history.costs.estimate_node_speeds()
+    """Include the idle nodes that the job has left for their speed. With small state, only those count."""
+    assignment, history = context.deployment.assignment, context.shift_history
+    used_ids = get_node_ids(assignment.placement)
+    speeds = {node_id: speed for node_id, speed in assignment.node_speeds.items() if node_id not in used_ids}
+    if history and sum(context.measurements.state_bytes.values()) > SMALL_STATE_BYTES:
+        speeds |= history.costs.estimate_node_speeds()
     return {node_id for node_id, speed in speeds.items() if speed < _MAX_SLOW_SPEED}
 
 
