@@ -23,3 +23,10 @@ def test_elements_are_grouped_by_identity_in_their_order(hash_shift, tag_count, 
     assert grouping.order.tolist() == np.argsort(group_indexes, kind="stable").tolist()
     expected_ranks = [identities[:index].count(identity) for index, identity in enumerate(identities)]
     assert grouping.rank_occurrences(group_indexes).tolist() == expected_ranks
+
+
+def test_sorted_groups_follow_their_first_elements():
+    hashes = np.array([9, 5, 9, 7, 5, 9], np.uint64) << np.uint64(32)
+    grouping = group_identities(hashes, np.zeros(len(hashes), np.uint64)).sort_groups()
+    assert grouping.order.tolist() == [0, 2, 5, 1, 4, 3]
+    assert grouping.compute_group_indexes().tolist() == [0, 1, 0, 2, 1, 0]

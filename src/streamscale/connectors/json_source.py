@@ -1,11 +1,13 @@
 """What the sources of JSON records share: their options, and the collection of records and dead letters."""
 
+from collections.abc import Sequence
 from typing import Any, TypedDict
 
 import msgspec
 import numpy as np
 
-from streamscale.api.connectors import DeadLetter, Source, SourceBatch
+from streamscale.api.connectors import DeadLetter, OffsetRange, Source, SourceBatch
+from streamscale.api.encoded_source import EncodedSource
 from streamscale.connectors.event_clock import EventClock
 from streamscale.connectors.record_parsing import (
     TIME_FORMATS,
@@ -32,7 +34,7 @@ class JsonOptions(TypedDict, total=False):
     skip_deleted: bool
 
 
-class JsonSource(Source):
+class JsonSource(EncodedSource):
     """key and time are field names or functions of the record. schema is a type that each record must match."""
 
     def __init__(
@@ -66,6 +68,25 @@ class JsonSource(Source):
         self._time_format = time_format or "iso"
         self._schema = schema
         self._validate_json = None if schema is None else msgspec.json.Decoder(schema).decode
+        self._defers_decoding = False  # during read_encoded
+
+    def can_defer_decoding(self) -> bool:
+        """A job's own subclass may use the records of read, and so may a function for the key or the time."""
+        is_built_in = type(self).__module__.startswith(f"{__package__}.")
+        return is_built_in and not (callable(self._key) or callable(self._time) or self.emits_tombstones)
+
+    def read_encoded(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
+        self._defers_decoding = True
+        try:
+            return self.read(ranges)
+        finally:
+            self._defers_decoding = False
+
+    def decode_records(
+        self, contents: list[bytes], field_names: frozenset[str] | None
+    ) -> tuple[list[Any], list[DeadLetter]]:
+        decode_json(block := RecordBlock("", list(range(len(contents))), contents, [], []), field_names)
+        return block.records, sorted(block.dead_letters, key=lambda letter: letter.offset or 0)
 
     def get_append_watermark_ms(self) -> int | None:
         return None if self.merges_by_event_time else self._clock.get_time_ms() - round(self.max_delay_s * 1000)
@@ -92,10 +113,15 @@ class JsonSource(Source):
         self._decode_block(block)
         self.extract_fields(block)
         if not block.times_ms:
-            block.times_ms = [max(now_ms, self._min_time_ms)] * len(block.records)
+            block.times_ms = [max(now_ms, self._min_time_ms)] * len(block.offsets)
+        if self._defers_decoding:
+            block.records = block.contents
 
     def _decode_block(self, block: RecordBlock) -> None:
-        decode_json(block)
+        if not self._defers_decoding:
+            decode_json(block)
+        elif self._key is not None or self.merges_by_event_time or self._validate_json:
+            decode_json(block, frozenset(each for each in (self._key, self._time) if isinstance(each, str)))
         if self._validate_json:
             block.map_values(self._validate_json, block.contents)
 

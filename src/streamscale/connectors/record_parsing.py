@@ -1,12 +1,13 @@
 """Decodes records and extracts their keys and times. Each step runs over a whole block (journal/json-parsing.md)."""
 
+import re
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
-from functools import partial
+from functools import cache, partial
 from operator import itemgetter
-from typing import Any, Literal
+from typing import Any, Literal, TypedDict
 
 import msgspec
 import numpy as np
@@ -28,6 +29,8 @@ TIME_FORMATS = ("iso", *_UNITS_PER_SECOND)
 # What a function raises for a value that it cannot handle. Any other exception, such as an OSError, fails the attempt.
 RECORD_ERRORS = (ValueError, TypeError, LookupError, AttributeError, ArithmeticError, EOFError, RecursionError)
 _DEPTH_REASON = f"the record is nested more than {MAX_NESTING_DEPTH} levels deep"
+_PLAIN_NAME_PATTERN = re.compile(r"[\w $./:@-]+", re.ASCII)
+_STRING_PATTERN = re.compile(rb'"(?:[^"\\]++|\\.)*+"')
 
 TimeFormat = Literal["iso", "s", "ms", "us", "ns"]
 FieldSelector = str | Callable[[dict[str, Any]], Any]
@@ -79,14 +82,23 @@ class RecordBlock:
                 del values[index : index + 1]
 
 
-def decode_json(block: RecordBlock) -> None:
+def decode_json(block: RecordBlock, field_names: frozenset[str] | None = None) -> None:
+    """With field_names, the records may lack other fields, whose numbers then need not be in range."""
     content = b"".join(block.contents)
     if len(content) > MAX_RECORD_BYTES:
         indexes = [index for index, each in enumerate(block.contents) if len(each) > MAX_RECORD_BYTES]
         block.reject_records(dict.fromkeys(indexes, f"the record exceeds the limit of {MAX_RECORD_BYTES} bytes"))
-    block.records = block.map_values(
-        _decode_object, block.contents, lambda error: _DEPTH_REASON if type(error) is RecursionError else str(error)
-    )
+    decode = _decode_object if field_names is None else _build_fields_decoder(field_names)
+    try:
+        if field_names is not None and not content.isascii():
+            b" ".join(block.contents).decode()  # msgspec does not validate the text that it skips.
+        block.records = list(map(decode, block.contents))
+    except RECORD_ERRORS:
+        block.records = block.map_values(
+            partial(_decode_or_explain, decode),
+            block.contents,
+            lambda error: _DEPTH_REASON if type(error) is RecursionError else str(error),
+        )
     if block.dead_letters:
         content = b"".join(block.contents)
         for letter in block.dead_letters:
@@ -97,11 +109,28 @@ def decode_json(block: RecordBlock) -> None:
             elif "invalid character" in letter.reason and ("NaN" in letter.record or "Infinity" in letter.record):
                 letter.reason += "; JSON has no NaN or Infinity"
     # Only a record with that many opening brackets can be too deep. "[" and "{" differ in one bit.
-    bracket_offsets = np.flatnonzero(np.frombuffer(content, np.uint8) | 0x20 == ord("{"))
-    if len(bracket_offsets) - len(block.records) >= MAX_NESTING_DEPTH:
+    is_bracket = np.frombuffer(content, np.uint8) | 0x20 == ord("{")
+    if np.count_nonzero(is_bracket) - len(block.records) >= MAX_NESTING_DEPTH:
+        bracket_offsets = np.flatnonzero(is_bracket)
         ends = np.fromiter(map(len, block.contents), np.int64, len(block.contents)).cumsum()
         indexes = np.flatnonzero(np.diff(bracket_offsets.searchsorted(ends), prepend=0) > MAX_NESTING_DEPTH).tolist()
-        block.reject_records({index: _DEPTH_REASON for index in indexes if _is_too_deep(block.records[index])})
+        block.reject_records({index: _DEPTH_REASON for index in indexes if _is_too_deep(block.contents[index])})
+
+
+def _decode_or_explain(decode: Callable[[bytes], Any], content: bytes) -> Any:
+    """The error does not depend on the fields that decode skips."""
+    with suppress(*RECORD_ERRORS):
+        content.decode()
+        return decode(content)
+    return _decode_object(content)
+
+
+@cache
+def _build_fields_decoder(names: frozenset[str]) -> Callable[[bytes], Any]:
+    if not all(map(_PLAIN_NAME_PATTERN.fullmatch, names)):  # msgspec would not find the field.
+        return _decode_object
+    define_dictionary: Any = TypedDict
+    return msgspec.json.Decoder(define_dictionary("Fields", dict.fromkeys(names, Any), total=False)).decode
 
 
 def extract_keys(block: RecordBlock, selector: FieldSelector) -> None:
@@ -169,8 +198,7 @@ def _parse_time_ms(time_format: str, limit_ms: int, value: Any) -> int:
     return int(time_ms)
 
 
-def _is_too_deep(value: Any, depth: int = 1) -> bool:
-    if not isinstance(value, dict | list):
-        return False
-    children = value.values() if isinstance(value, dict) else value
-    return depth > MAX_NESTING_DEPTH or any(_is_too_deep(child, depth + 1) for child in children)
+def _is_too_deep(content: bytes) -> bool:
+    """content is valid JSON."""
+    codes = np.frombuffer(_STRING_PATTERN.sub(b"", content), np.uint8) | 0x20
+    return bool(((codes == ord("{")).astype(np.int32) - (codes == ord("}"))).cumsum().max() > MAX_NESTING_DEPTH)

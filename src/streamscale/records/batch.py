@@ -1,7 +1,9 @@
 """Columnar record batches, as user functions and connectors see them."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextvars import ContextVar
+from itertools import repeat
 from typing import Any, cast
 
 import numpy as np
@@ -126,6 +128,11 @@ class Batch:
                 record[name] = value
         return records
 
+    def consume_records(self) -> Iterator[Any]:
+        """Remove all columns. Unless another batch has them, each record is freed once the caller has dropped it."""
+        records, self.lazy_columns = deque(self.to_records()), {}
+        return map(deque.popleft, repeat(records, len(records)))
+
     def take(self, selection: ArrayLike) -> "Batch":
         """Return the records at the given indexes, or those where a boolean mask is true."""
         selected = np.asarray(selection)
@@ -139,12 +146,15 @@ class Batch:
             selected = selected.astype(bool)
         indexes = np.arange(len(self))[selected] if selected.dtype == bool else selected.astype(np.intp, copy=False)
         self._check_fan_out(len(indexes))
+        is_increasing = selected.dtype == bool
         return Batch(
             self.keys.take(indexes),
             self.times_ms.take(indexes),
             {
                 name: column.take_rows(indexes)
                 if isinstance(column, LazyColumn)
+                else column.take(indexes, axis=0)
+                if is_increasing
                 else take_distinct_rows(column, indexes)
                 for name, column in self._share_columns(self.lazy_columns).items()
             },
@@ -189,6 +199,12 @@ class Batch:
             name: column if isinstance(column := self.lazy_columns.get(name), LazyColumn) else self[name]
             for name in names
         }
+
+
+def slice_batch(batch: Batch, start: int, end: int) -> Batch:
+    """The result shares its arrays with batch."""
+    columns = {name: column[start:end] for name, column in batch.columns.items()}
+    return Batch(batch.keys[start:end], batch.times_ms[start:end], columns)
 
 
 def concatenate_batches(batches: Sequence[Batch]) -> Batch:

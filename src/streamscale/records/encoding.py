@@ -15,16 +15,19 @@ import msgspec
 import numpy as np
 
 from streamscale.records.base_values import convert_numpy_value
-from streamscale.records.batch import RECORD_COLUMN, Batch
+from streamscale.records.batch import RECORD_COLUMN, Batch, concatenate_batches
 from streamscale.records.columns import Array, MixedNumbers, build_object_array, is_mixed_column, list_values
 from streamscale.records.instance_keys import UntypedKey
-from streamscale.records.tagged_values import decode_tagged, encode_tagged
+from streamscale.records.tagged_values import CACHED_VALUE_COUNT, decode_tagged, encode_tagged
 from streamscale.records.value_copies import pickle_records
 from streamscale.versions import OUTPUT_FORMAT
 
 # Version 1 has no extension types. Versions 1 and 2 name RECORD_COLUMN "record".
 _OBJECT_DTYPE = np.dtype(object).str
 _MIXED_NUMBERS_DTYPE = "numbers"
+# MessagePack's type codes. Any other array has its length in the low bits of its only header byte.
+_ARRAY_16, _ARRAY_32 = 0xDC, 0xDD
+_ARRAY_HEADER_BYTES = {_ARRAY_16: 3, _ARRAY_32: 5}
 
 
 class _JsonKey:
@@ -48,7 +51,7 @@ class ColumnType(msgspec.Struct, frozen=True, array_like=True):
     row_shape: tuple[int, ...]
 
 
-class _StoredBatch(msgspec.Struct):
+class StoredBatch(msgspec.Struct):
     """The columns are the keys, the event times, and then the named columns."""
 
     version: int
@@ -91,7 +94,7 @@ def decode_column(
     column_type: ColumnType, buffers: Sequence[memoryview], decode_objects: Callable[[memoryview], Any] = pickle.loads
 ) -> Array:
     """Return the concatenation of the rows in buffers, as a new writable array."""
-    if column_type.dtype in (_OBJECT_DTYPE, _MIXED_NUMBERS_DTYPE):
+    if _has_objects(column_type):
         values = list(map(decode_objects, buffers))
         for _ in range(1 + len(column_type.row_shape)):
             values = list(chain.from_iterable(values))
@@ -106,7 +109,20 @@ def list_columns(batch: Batch) -> list[Array]:
 
 def encode_output_values(values: list[Any]) -> bytes:
     """Raise TypeError if a reader could not decode and print the result."""
-    return encode_tagged(values, _verify_readable)
+    starts = range(0, len(values) or 1, CACHED_VALUE_COUNT)
+    return _join_arrays([encode_tagged(values[each : each + CACHED_VALUE_COUNT], _verify_readable) for each in starts])
+
+
+def _join_arrays(arrays: Sequence[bytes | memoryview]) -> bytes:
+    """Return the MessagePack array of the elements of all arrays."""
+    if len(arrays) == 1:
+        return bytes(arrays[0])
+    count, bodies = 0, []
+    for array in arrays:
+        header_bytes = _ARRAY_HEADER_BYTES.get(array[0], 1)
+        count += int.from_bytes(array[1:header_bytes]) if header_bytes > 1 else array[0] & 0x0F
+        bodies.append(memoryview(array)[header_bytes:])
+    return b"".join([bytes([_ARRAY_32]), count.to_bytes(4), *bodies])
 
 
 def _verify_readable(content: bytes) -> None:
@@ -118,6 +134,10 @@ def _verify_readable(content: bytes) -> None:
 
 def encode_batch(batch: Batch) -> bytes:
     """Return the content of an output part."""
+    return join_stored_batches([build_stored_batch(batch)])
+
+
+def build_stored_batch(batch: Batch) -> StoredBatch:
     columns = list_columns(batch)
     for name, column in batch.columns.items():
         if column.dtype.kind in "mM":
@@ -126,21 +146,43 @@ def encode_batch(batch: Batch) -> bytes:
             raise TypeError(f"output column {name!r} has dtype {column.dtype}, which has no standard type")
     buffers = [encode_column_ranges(column, [(0, len(batch))], encode_output_values)[0] for column in columns]
     types = [get_column_type(column) for column in columns]
-    return encode_value(_StoredBatch(OUTPUT_FORMAT.get_written_version(), list(batch.columns), types, buffers))
+    return StoredBatch(OUTPUT_FORMAT.get_written_version(), list(batch.columns), types, buffers)
+
+
+def join_stored_batches(batches: Sequence[StoredBatch]) -> bytes:
+    """Return the content of an output part with the records of all batches."""
+    first = batches[0]
+    if len(batches) == 1:
+        return encode_value(first)
+    if any((each.names, each.types) != (first.names, first.types) for each in batches):
+        return encode_batch(concatenate_batches(list(map(_decode_stored_batch, batches))))
+    buffers = [
+        memoryview(_join_arrays(parts) if _has_objects(column_type) else b"".join(parts))
+        for column_type, parts in zip(first.types, zip(*[each.buffers for each in batches], strict=True), strict=True)
+    ]
+    return encode_value(msgspec.structs.replace(first, buffers=buffers))
 
 
 def decode_batch(content: bytes | memoryview) -> Batch:
     """Return the records of an output part, in source order."""
-    stored = msgspec.msgpack.decode(content, type=_StoredBatch)
+    stored = msgspec.msgpack.decode(content, type=StoredBatch)
     latest_version = OUTPUT_FORMAT.latest_version
     if not 1 <= stored.version <= latest_version:
         raise ValueError(f"output part has format version {stored.version}; expected 1 to {latest_version}")
+    return _decode_stored_batch(stored)
+
+
+def _decode_stored_batch(stored: StoredBatch) -> Batch:
     columns = [
         decode_column(type_, [buffer], decode_tagged)
         for type_, buffer in zip(stored.types, stored.buffers, strict=True)
     ]
     names = [RECORD_COLUMN if name == "record" and stored.version < 3 else name for name in stored.names]
     return Batch(columns[0], columns[1], dict(zip(names, columns[2:], strict=True)))
+
+
+def _has_objects(column_type: ColumnType) -> bool:
+    return column_type.dtype in (_OBJECT_DTYPE, _MIXED_NUMBERS_DTYPE)
 
 
 def encode_json_lines(records: list[Any]) -> bytes:

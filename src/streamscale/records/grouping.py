@@ -17,6 +17,16 @@ class Grouping(NamedTuple):
         """Return, for each group, the index of its first element."""
         return self.order.take(self.starts)
 
+    def sort_groups(self) -> "Grouping":
+        """Return the same groups in the order of their first elements."""
+        old_indexes = np.full(len(self.order), -1)
+        old_indexes[self.get_first_indexes()] = np.arange(len(self.starts))
+        old_indexes = old_indexes.compress(old_indexes >= 0)
+        sizes = self.sizes.take(old_indexes)
+        starts = sizes.cumsum() - sizes
+        shifts = (self.starts.take(old_indexes) - starts).repeat(sizes)
+        return Grouping(self.order.take(shifts + np.arange(len(self.order))), starts, sizes)
+
     def compute_group_indexes(self) -> Array:
         """Return, for each element, the index of its group."""
         is_later_start = np.zeros(len(self.order), np.intp)

@@ -19,7 +19,7 @@ from numpy.typing import ArrayLike
 from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.spec import MAX_SOURCE_COUNT
 from streamscale.graph.watermark import compute_firing_order
-from streamscale.records.batch import Array, Batch, concatenate_batches
+from streamscale.records.batch import Array, Batch, concatenate_batches, slice_batch
 from streamscale.records.grouping import group_identities, invert_permutation, scatter_rows
 from streamscale.records.lazy_column import LazyColumn
 
@@ -70,6 +70,10 @@ class OrderedBatch:
         paths = {level: scatter(column) for level, column in self.paths.items()}
         batch = Batch(scatter(self.batch.keys), scatter(self.batch.times_ms), columns)
         return OrderedBatch(batch, scatter(self.positions), paths)
+
+    def slice_records(self, start: int, end: int) -> "OrderedBatch":
+        paths = {level: column[start:end] for level, column in self.paths.items()}
+        return OrderedBatch(slice_batch(self.batch, start, end), self.positions[start:end], paths)
 
     def sort_records(self) -> "OrderedBatch":
         if _is_increasing(self.positions):

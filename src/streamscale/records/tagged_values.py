@@ -4,14 +4,14 @@ An instance of the job's own classes is encoded as its fields, and a NumPy value
 """
 
 import dataclasses
+import gc
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Iterable
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Enum
-from functools import cache, cached_property, partial, reduce
+from functools import cache, cached_property, partial
 from itertools import chain
-from operator import iadd
 from types import MemberDescriptorType
 from typing import Any, NamedTuple
 from uuid import UUID
@@ -26,7 +26,7 @@ from streamscale.records.time_values import decode_time, encode_time
 SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
 _PLAIN_TYPES = SCALAR_TYPES | {list, dict}
 # So many small values stay in the CPU cache between the passes over them.
-_CACHED_VALUE_COUNT = 1024
+CACHED_VALUE_COUNT = 512
 _DEFAULT_FACTORIES: dict[Any, Any] = {each.__name__: each for each in (bool, int, float, str, list, set, dict, Counter)}
 
 _encode_plain = msgspec.msgpack.Encoder().encode
@@ -100,23 +100,21 @@ def encode_tagged_state(value: Any) -> bytes:
 
 
 def _are_plain(values: list[Any]) -> bool:
-    """Return whether acyclic values consist of _PLAIN_TYPES at every depth. The list is used as the work stack."""
-    while values:
-        block = values[-_CACHED_VALUE_COUNT:]
-        del values[-_CACHED_VALUE_COUNT:]
-        types = set(map(type, block))
+    """Return whether acyclic values consist of _PLAIN_TYPES at every depth."""
+    while not (types := set(map(type, values))) <= SCALAR_TYPES:
         if not types <= _PLAIN_TYPES:
             return False
-        for value_type in types - SCALAR_TYPES:
-            containers: Any = block if len(types) == 1 else [each for each in block if type(each) is value_type]
-            reduce(iadd, containers, values)
-            if value_type is dict:
-                reduce(iadd, map(dict.values, containers), values)
+        values = list_elements(values, types)
     return True
 
 
 def list_elements(values: list[Any], distinct_types: set[type]) -> list[Any]:
-    """Return the elements of those values that are containers. distinct_types are the types of all values."""
+    """Return the elements of those values that are containers. distinct_types are the types of all values.
+
+    It may omit dictionary keys of the exact type str.
+    """
+    if distinct_types <= _PLAIN_TYPES:
+        return gc.get_referents(*values)  # It creates no iterator per container, and so is four times as fast.
     elements: list[Any] = []
     for value_type in sorted(distinct_types - SCALAR_TYPES, key=id):
         containers = values if len(distinct_types) == 1 else [each for each in values if type(each) is value_type]

@@ -6,6 +6,7 @@ With pickle's memo, records that share an object would still share it if, and on
 import copyreg
 import io
 import pickle
+import sys
 from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
@@ -13,7 +14,7 @@ from datetime import date, datetime, time, timedelta
 from decimal import Decimal
 from enum import Enum
 from functools import lru_cache
-from itertools import repeat
+from itertools import compress, repeat
 from types import FunctionType
 from typing import Any
 from uuid import UUID
@@ -22,8 +23,9 @@ import msgspec
 import numpy as np
 from msgspec.structs import astuple, force_setattr
 
+from streamscale.records.columns import Array
 from streamscale.records.instance_copies import allocate_struct, get_struct_attributes, reduce_instance
-from streamscale.records.tagged_values import SCALAR_TYPES
+from streamscale.records.tagged_values import CACHED_VALUE_COUNT, SCALAR_TYPES, list_elements
 
 # A plain object is a sentinel, which a copy would not equal.
 IMMUTABLE_TYPES = SCALAR_TYPES | {date, datetime, time, timedelta, Decimal, UUID, object}
@@ -35,6 +37,8 @@ _PICKLING_METHODS = (
 )
 _MAX_DEPTH = 20  # A deeper value may have a cycle.
 _MIN_PACKED_COUNT = 8
+_PLAIN_CONTAINERS = {dict, list, tuple}  # A copy of a set can have another order.
+_EXCLUSIVE_REFERENCE_COUNT = 3  # from its container, a list of its level, and the argument of getrefcount
 
 # Its arguments are the value, the remaining depth, and the IDs of the mutable objects in the enclosing instance.
 _Copier = Callable[[Any, int, set[int] | None], Any]
@@ -44,27 +48,62 @@ class _NeedsPickleError(Exception):
     """The value has another type than those of _find_copier, a cycle, or two references to one object."""
 
 
-def copy_value(value: Any) -> Any:
-    """Return a copy that shares no mutable object with value. Raise TypeError if it could not cross an exchange."""
-    try:
-        return _copy_nested(value, _MAX_DEPTH, None)
-    except _NeedsPickleError:
-        return pickle.loads(_pickle_value(value))
+def _build_copier(copy_by_pickle: Callable[[Any], Any]) -> Callable[[Any], Any]:
+    def copy(value: Any) -> Any:
+        if type(value) is dict:  # The most common record takes no further call.
+            for element in value.values():
+                if type(element) not in IMMUTABLE_TYPES:
+                    break
+            else:
+                return value.copy()
+        try:
+            return _copy_nested(value, _MAX_DEPTH, None)
+        except _NeedsPickleError:
+            pass
+        return copy_by_pickle(value)
+
+    return copy
 
 
-def copy_result(value: Any) -> Any:
-    """Like copy_value, but the copy shares exceptions and the objects that pickle refuses, for a forward edge."""
-    try:
-        return _copy_nested(value, _MAX_DEPTH, None)
-    except _NeedsPickleError:
-        pickler = _SharingPickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
-        pickler.shared = []
+def _copy_with_shared_parts(value: Any) -> Any:
+    pickler = _SharingPickler(stream := io.BytesIO(), pickle.HIGHEST_PROTOCOL)
+    pickler.shared = []
     with suppress(Exception):  # from any __reduce__ or __setstate__
         pickler.dump(value)
         unpickler = _SharingUnpickler(io.BytesIO(stream.getvalue()))
         unpickler.shared = pickler.shared
         return unpickler.load()
     return value
+
+
+# The copy shares no mutable object with the value. It raises TypeError if the value could not cross an exchange.
+copy_value = _build_copier(lambda value: pickle.loads(_pickle_value(value)))
+# For a forward edge. The copy shares exceptions and the objects that pickle refuses.
+copy_result = _build_copier(_copy_with_shared_parts)
+
+
+def are_exclusive(column: Array) -> bool:
+    """Return whether pickle would reproduce the records, and nothing else refers to a mutable object in them.
+
+    A copy would then be indistinguishable. False is inconclusive.
+    """
+    starts = range(0, len(column), CACHED_VALUE_COUNT)
+    return column.base is None and all(_are_exclusive(column[each : each + CACHED_VALUE_COUNT]) for each in starts)
+
+
+def _are_exclusive(column: Array) -> bool:
+    values = column.tolist()
+    for _ in range(_MAX_DEPTH):
+        if not (container_types := (types := set(map(type, values))) - SCALAR_TYPES):
+            return True
+        if not {_copy_struct, _copy_dataclass}.issuperset(map(_find_copier, container_types - _PLAIN_CONTAINERS)):
+            return False
+        if container_types != types:
+            values = list(compress(values, map(container_types.__contains__, map(type, values))))
+        if max(map(sys.getrefcount, values)) > _EXCLUSIVE_REFERENCE_COUNT:
+            return False
+        values = list_elements(values, container_types)
+    return False
 
 
 def pickle_records(records: list[Any]) -> bytes:

@@ -5,11 +5,11 @@ from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import Unpack
+from typing import Any, Unpack
 
 import msgspec
 
-from streamscale.api.connectors import DELETED_OFFSET, InputDeletedError, OffsetRange, Position, SourceBatch
+from streamscale.api.connectors import DELETED_OFFSET, DeadLetter, InputDeletedError, OffsetRange, Position, SourceBatch
 from streamscale.api.context import SubmittedFile, get_context
 from streamscale.connectors.files.directory_listing import escape_name
 from streamscale.connectors.files.directory_paths import resolve_directory
@@ -193,6 +193,12 @@ class JsonLinesSource(JsonSource):
             builder.finish_range(self._read_range(self._directory.files[partition], start, end, builder))
         return builder.build_batch()
 
+    def decode_records(
+        self, contents: list[bytes], field_names: frozenset[str] | None
+    ) -> tuple[list[Any], list[DeadLetter]]:
+        records, letters = super().decode_records(contents, field_names)
+        return records, _strip_lines(letters)
+
     def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
         directory = self._directory
         for partition, offset in offsets.items():
@@ -246,8 +252,7 @@ class JsonLinesSource(JsonSource):
                 break  # The lines may be those of new content. The next poll looks for a copy of the old one.
             block = RecordBlock(name, offsets, lines, [name] * len(lines), [modified_ms] * len(lines))
             self._parse_block(block)
-            for letter in block.dead_letters:
-                letter.record = letter.record.strip()
+            _strip_lines(block.dead_letters)
             builder.add_block(block)
             offset = next_offset
         return offset
@@ -267,3 +272,9 @@ class JsonLinesSource(JsonSource):
             f"{self._path} starts with the {file.proof.offset} bytes that were read from {file.proof.name!r}; "
             "restore it, or set skip_deleted=True on the source"
         )
+
+
+def _strip_lines(letters: list[DeadLetter]) -> list[DeadLetter]:
+    for letter in letters:
+        letter.record = letter.record.strip()
+    return letters

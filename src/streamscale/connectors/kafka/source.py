@@ -252,6 +252,9 @@ class KafkaSource(JsonSource):
     def get_stable_time_s(self, partition: str) -> float | None:
         return self._monitor.transactions[self._parse_partition(partition)].stable_time_s
 
+    def can_defer_decoding(self) -> bool:
+        return super().can_defer_decoding() and self._decode_value is None and self._metadata_field is None
+
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
         builder, last_times_ms = SourceBatchBuilder(), []
         bounds = {self._parse_partition(partition): (start, end) for partition, start, end in ranges}

@@ -82,6 +82,10 @@ class Shuffle:
         shuffle._set_receivers(receivers_by_key_group)
         return shuffle
 
+    def has_only_receiver(self, address: str) -> bool:
+        """Return whether all records go to address, in one message that no relay combines with others."""
+        return self._addresses == [address] and not self._relays
+
     def get_first_hops(self) -> list[str]:
         return [hop.address for hop, _ in self._relays] or self._addresses
 

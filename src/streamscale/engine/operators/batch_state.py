@@ -151,6 +151,8 @@ def open_state(operator: "StatefulOperator", keys: Array, window_ends_ms: Array 
     """Find or create the state of each distinct key, or of each distinct (key, window end)."""
     hashes, tags = compute_identities(keys, window_ends_ms)
     grouping = group_identities(hashes, tags)
+    if not operator.has_batch_function:
+        grouping = grouping.sort_groups()  # A loop over the records then finds most keys' objects in sequence.
     representatives = grouping.get_first_indexes()
     rows, is_new = operator.store.find_rows(hashes.take(representatives), tags.take(representatives))
     state = BatchState(operator, rows, keys.take(representatives), grouping, is_new)

@@ -76,15 +76,18 @@ class KeyCalls:
         indexes: list[int] = []
         copies: list[Any] = []
         due_s = step.progress_due_s
-        for index, record, context, time_ms in zip(count(), batch.to_records(), contexts, batch.times_ms.tolist()):
+        previous_index = -1  # The clock is read after each call, and so not for its first output.
+        # Each output then reuses the memory of an input, which is in the CPU cache.
+        for index, record, context, time_ms in zip(count(), batch.consume_records(), contexts, batch.times_ms.tolist()):
             context.time_ms = time_ms
             try:
                 if (emitted := function(record, context)) is not None:
                     for each in emitted if type(emitted) is GeneratorType else validate_emitted(emitted):
                         copies.append(copy_value(each))
                         indexes.append(index)
-                        if get_time_s() >= due_s:
+                        if previous_index == index and get_time_s() >= due_s:
                             due_s = step.report_calls(index)
+                        previous_index = index
             except Exception as error:
                 self._reject_call(error, context.key, index, time_ms, record)
             if context.time_ms is not time_ms and context.time_ms != time_ms:

@@ -3,12 +3,14 @@
 import inspect
 import time
 from collections.abc import Callable
+from functools import cached_property
 from operator import truth
 from typing import Any, Literal
 
 import numpy as np
 
 from streamscale.engine.operators.base import Operator
+from streamscale.engine.operators.field_usage import find_read_fields
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.records.batch import Batch
 from streamscale.records.nesting import find_nesting_errors
@@ -36,6 +38,15 @@ class RecordMapOperator(Operator):
         self._function = function
         self._result_kind = result_kind
         self.on_error = on_error
+
+    @property
+    def keeps_records(self) -> bool:
+        return self._result_kind == "filter"
+
+    @cached_property
+    def read_fields(self) -> frozenset[str] | None:
+        """The only fields of a dictionary on which its result depends, if those are known. A dead letter has all."""
+        return find_read_fields(self._function) if self.on_error == "fail" else None
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         copy_functions: dict[ResultKind, Callable[[Any], Any]] = {"map": copy_result, "flat_map": step.copy_emitted}
@@ -97,4 +108,7 @@ def build_output(
 
 def order_emitted(inputs: OrderedBatch, indexes: list[int], emitted: list[Any], step: OperatorStep) -> OrderedBatch:
     """emitted[i] derives from inputs[indexes[i]]."""
-    return inputs.order_output(inputs.batch.select().take(indexes).with_records(emitted), step.operator_index)
+    batch, index_array = inputs.batch.select(), np.fromiter(indexes, np.intp, len(indexes))
+    if not np.array_equal(index_array, np.arange(len(inputs))):
+        batch = batch.take(index_array)
+    return inputs.order_output(batch.with_records(emitted), step.operator_index)

@@ -2,12 +2,13 @@
 
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from types import GeneratorType
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from streamscale.api.connectors import DeadLetter
+from streamscale.autoscaler.metrics import OperatorMetrics
 from streamscale.engine.event_time.in_band import WatermarkSteps
 from streamscale.engine.operators.record_snapshot import RecordSnapshot
 from streamscale.protocol.worker import EpochWatermark
@@ -73,6 +74,19 @@ class OperatorStep:
             yield item
             if get_time_s() >= due_s:
                 due_s = self.report_calls(item[0] + 1)
+
+    @contextmanager
+    def count_records(self, counters: OperatorMetrics, record_count: int) -> Iterator[None]:
+        """Add the record_count records that the block processes to counters, also in its progress reports."""
+        previous_count, start_count = counters.records_in, self.loop_start_count
+
+        def count_calls(count: int) -> None:
+            counters.records_in = previous_count + self.loop_start_count - start_count + count
+
+        self.count_calls = count_calls
+        yield
+        self.count_calls = None
+        counters.records_in = previous_count + record_count
 
     def report_calls(self, call_count: int) -> float:
         """Report the progress of a loop, and return the monotonic time at which its next report is due."""

@@ -80,9 +80,13 @@ class ValueCodec:
                 contents[index] = old if self.encode_values([self.decode_value(old)]) == [new] else new
 
     def decode_values(self, contents: list[bytes]) -> list[Any]:
-        if not self._prefix and self.scalar_type is not float:
-            with suppress(msgspec.DecodeError):
-                return [self._decode(content) if content else None for content in contents]
+        prefix, decode, decode_value = self._prefix, self._decode, self.decode_value
+        with suppress(msgspec.DecodeError):
+            if prefix:
+                start = len(prefix)
+                return [decode(each[start:]) if each[:start] == prefix else decode_value(each) for each in contents]
+            if self.scalar_type is not float:
+                return [decode(each) if each else None for each in contents]
         return list(map(self.decode_value, contents))
 
     def decode_value(self, content: bytes) -> Any:

@@ -14,7 +14,7 @@ from streamscale.api.connectors import DeadLetter, OffsetRange, SourceBatch
 from streamscale.engine.event_time.series_times import LOOKAHEAD_COUNT, SeriesTimes
 from streamscale.engine.sources.cut import START_POSITION, MergePosition
 from streamscale.engine.sources.partition import Partition
-from streamscale.records.batch import Array, Batch, concatenate_batches
+from streamscale.records.batch import Array, Batch, concatenate_batches, slice_batch
 from streamscale.records.sizes import estimate_batch_bytes
 
 # With a small record limit, which large records have, each series reads less than LOOKAHEAD_COUNT records ahead.
@@ -39,7 +39,7 @@ class _Chunk:
     dead_letters: list[DeadLetter]
 
     def split_records(self, count: int) -> tuple["_Chunk", "_Chunk"]:
-        head = _Chunk(self.partition, _slice_batch(self.batch, 0, count), self.offsets[:count], self.offsets[count], [])
+        head = _Chunk(self.partition, slice_batch(self.batch, 0, count), self.offsets[:count], self.offsets[count], [])
         # A slice would keep the records of head alive.
         tail_batch = self.batch.take(np.arange(count, len(self.batch)))
         tail = _Chunk(self.partition, tail_batch, self.offsets[count:], self.next_offset, [])
@@ -273,18 +273,13 @@ class EventTimeMerger:
                 series.stalled_at_s = series.stalled_at_s or time.monotonic()
                 continue
             batch, dead_letters = (
-                _slice_batch(result.batch, start, end),
+                slice_batch(result.batch, start, end),
                 islice(letters, result.dead_letter_counts[index]),
             )
             series.chunks.append(_Chunk(partition, batch, offsets[start:end], next_offset, list(dead_letters)))
             series.stalled_at_s = None
             if next_offset < (partition.end_offset or 0):
                 series.unread.appendleft((partition, next_offset))
-
-
-def _slice_batch(batch: Batch, start: int, end: int) -> Batch:
-    columns = {name: column[start:end] for name, column in batch.columns.items()}
-    return Batch(batch.keys[start:end], batch.times_ms[start:end], columns)
 
 
 def _concatenate_chunks(chunks: list[_Chunk]) -> SourceBatch:

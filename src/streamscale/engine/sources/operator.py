@@ -5,7 +5,7 @@ import time
 from collections.abc import Collection, Mapping, Sequence
 from itertools import chain
 from operator import attrgetter
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import msgspec
 import numpy as np
@@ -19,6 +19,7 @@ from streamscale.api.connectors import (
     Source,
     SourceBatch,
 )
+from streamscale.api.encoded_source import EncodedSource
 from streamscale.engine.event_time.in_band import ReaderSteps
 from streamscale.engine.event_time.source_jumps import JumpWait
 from streamscale.engine.event_time.source_steps import compute_lowest_times_ms, find_crossing_time_ms
@@ -100,6 +101,7 @@ class SourceReader:
         states: Mapping[int, bytes] = {},
     ) -> None:
         self.partitions: list[Partition] = []  # in index order, without the tombstones
+        self.defers_decoding = False  # The records of a cut then need decode_records. It requires an EncodedSource.
         self._tombstones: list[Partition] = []  # at DELETED_OFFSET, and polled only after a discovery
         self._source, self._source_index = source, source_index
         self._idle_timeout_ms = round(min(source.idle_timeout_s * 1000, MAX_MERGE_TIME_MS))
@@ -310,6 +312,23 @@ class SourceReader:
         self._times.finish_epoch(self.partitions, unread)
         self._changed |= self._times.take_unsaved_partitions()
         return Cut(records, self._offsets, is_limited and bool(unread), dead_letters)
+
+    def decode_records(
+        self, encoded: OrderedBatch, field_names: frozenset[str] | None, dead_letters: list[DeadLetter]
+    ) -> OrderedBatch:
+        """Return the valid ones of some records of the latest cut, and add the others to dead_letters."""
+        records, letters = cast(EncodedSource, self._source).decode_records(encoded.batch.to_records(), field_names)
+        if letters:
+            is_valid, partitions = np.ones(len(encoded), bool), {each.index: each for each in self.partitions}
+            for letter in letters:
+                location = encoded.locate_record(index := letter.offset or 0)
+                assert location is not None
+                is_valid[index], partition = False, partitions[location[1]]
+                letter.partition, letter.offset = self.describe_partition(partition.name), location[2]
+                partition.count_late_rejection()
+            dead_letters += letters
+            encoded = encoded.order_output(encoded.batch.select().take(is_valid), 0)
+        return OrderedBatch(encoded.batch.with_records(records), encoded.positions, encoded.paths)
 
     def build_steps(self, source_name: str) -> ReaderSteps:
         assert self._steps is not None
@@ -552,7 +571,8 @@ class SourceReader:
 
     def _read_ranges(self, ranges: Sequence[tuple[Partition, OffsetRange]]) -> SourceBatch:
         """Read and validate records, and learn their event times and how many offsets each one takes."""
-        result = self._source.read([offset_range for _, offset_range in ranges])
+        read = cast(EncodedSource, self._source).read_encoded if self.defers_decoding else self._source.read
+        result = read([offset_range for _, offset_range in ranges])
         if not sum(map(int, result.record_counts)) == len(result.offsets) == len(result.batch):
             raise ValueError(
                 f"the source returned {len(result.batch)} records, {len(result.offsets)} offsets "

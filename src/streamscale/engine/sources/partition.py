@@ -96,6 +96,10 @@ class Partition(msgspec.Struct, array_like=True):
         self.recent_count = self.recent_count * decay + record_count
         self.recent_rejected_count = self.recent_rejected_count * decay + rejected_count
 
+    def count_late_rejection(self) -> None:
+        """Count as rejected a record that count_records has counted as valid."""
+        self.recent_rejected_count += 1
+
     def is_mostly_rejected(self) -> bool:
         return self.recent_rejected_count >= _MIN_REJECTED_COUNT and self.recent_rejected_count > self.recent_count / 2
 

@@ -31,14 +31,18 @@ class EpochGuard:
     """Watches one operator's calls in one epoch. A step that ends before its first check costs no measurement."""
 
     epoch: Epoch
-    records: OrderedBatch | None
     tasks: TaskQueue
     memory_budget: MemoryBudget
     get_busy_s: Callable[[], float]
+    _records: OrderedBatch | None = None
     _initial_bytes: int = 0
     _initial_busy_s: float = 0.0
     _window_start: _Sample | None = None
     _previous_call_s: float = 0.0
+
+    def set_records(self, records: OrderedBatch) -> None:
+        """Keep the positions of the operator's input, but not its objects."""
+        self._records = OrderedBatch(records.batch.select(), records.positions, records.paths)
 
     def check_budget(self, step: OperatorStep) -> None:
         if self._window_start is None:
@@ -66,14 +70,14 @@ class EpochGuard:
 
     def _count_remaining_calls(self, step: OperatorStep) -> int:
         # A source in this worker has not read its queued epochs yet. With a backlog, they will be as large as this one.
-        unread_count = self.tasks.count_queued_tasks(step.operator_index) * len(self.records or ())
+        unread_count = self.tasks.count_queued_tasks(step.operator_index) * len(self._records or ())
         queued_count = self.tasks.count_queued_records(step.operator_index)
         queued_count = max(queued_count, min(unread_count, self.epoch.done.unread_count))
         return max(0, step.expected_call_count - step.call_count) + queued_count
 
     def _abandon_epoch(self, step: OperatorStep, reason: str) -> None:
         """Raise EpochOverrun, unless all calls derive from one source record."""
-        if (records := self.records) and step.expected_call_count == len(records):
+        if (records := self._records) and step.expected_call_count == len(records):
             first, last = records.locate_record(0), records.locate_record(len(records) - 1)
             if first is not None and first == last:
                 return

@@ -14,6 +14,7 @@ from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.keyed import TimerOperator
 from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.operators.state_parts import split_by_ownership, split_by_state_size
+from streamscale.engine.operators.stateless import RecordMapOperator
 from streamscale.engine.operators.step import OperatorStep, SourceLocation
 from streamscale.engine.operators.tables import LookupOperator, TableOperator
 from streamscale.engine.operators.timed import TimedOperator
@@ -34,6 +35,7 @@ from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.key_functions import replace_keys
 from streamscale.engine.worker.origins import discover_partitions, fire_due, read_source, start_reading
 from streamscale.engine.worker.size_changes import SizeChangeFilter
+from streamscale.engine.worker.source_chain import ChainLink, run_source_chain
 from streamscale.engine.worker.table_broadcasts import TableBroadcasts
 from streamscale.engine.worker.tasks import (
     AcceptHandoverTask,
@@ -58,7 +60,7 @@ from streamscale.records.ordering import (
     count_fired_records,
     count_source_records,
 )
-from streamscale.records.result_copies import copy_result_batch
+from streamscale.records.result_copies import copy_result_batch, has_exclusive_records
 from streamscale.records.sizes import estimate_batch_bytes, estimate_bytes
 
 
@@ -152,33 +154,39 @@ class Executor:
             self._tables.apply_messages(
                 operator, index, epoch, self._tasks.inboxes[epoch.command.epoch, index].broadcasts
             )
+        inbox = self._tasks.inboxes[epoch.command.epoch, index]
         records = None if index in self._readers else self._take_input(task)
         step.marks_results, step.processing_time_ms = plan.marks_results, epoch.command.coordinator_time_ms
         counters.epoch_count += 1
         step.expected_call_count = len(records or ())
-        check_fan_out = None
-        if epoch.command.max_work_s:
-            get_busy_s = time.monotonic if isinstance(operator, AsyncMapOperator) else self._timer.measure_busy_s
-            guard = EpochGuard(epoch, records, self._tasks, self._environment.memory_budget, get_busy_s)
-            step.check_budget, check_fan_out = guard.check_budget, partial(guard.check_fan_out, step)
+        get_busy_s = time.monotonic if isinstance(operator, AsyncMapOperator) else self._timer.measure_busy_s
+        if (guard := self._create_guard(epoch, step, get_busy_s)) and records:
+            guard.set_records(records)
         if isinstance(operator, AsyncMapOperator):
             calls = operator.start_calls(records, step, len(plan.subtask_indexes)) if records else None
             if calls:
                 calls.future.add_done_callback(lambda _: self._environment.wake())
             self._tasks.add_task(FinishCallsTask(index, epoch, calls))
             return step
-        if isinstance(operator, Operator):
-            token = fan_out_check.set(check_fan_out)
+        if inbox.chain_result:
+            output, step.dead_letters = inbox.chain_result[0], inbox.chain_result[1].dead_letters
+        elif isinstance(operator, Operator):
+            token = fan_out_check.set(partial(guard.check_fan_out, step) if guard else None)
             try:
                 output = self._run_operator(operator, records, task, step)
             finally:
                 fan_out_check.reset(token)
         else:
             output = read_source(self._readers[index], epoch, step, self._prepare_cut(task))
-            counters.records_in += len(output or ())
             self._send_steps(epoch, index)
+        del records, inbox  # See are_exclusive.
         if output:
             self._record_memory(estimate_batch_bytes(output.batch), epoch, index)
+        if output and plan.chain_indexes:
+            self._run_chain(output, epoch, step)
+            output = None
+        elif index in self._readers:
+            counters.records_in += len(output or ())
         budget = self._environment.memory_budget
         if isinstance(operator, TimedOperator) and (fired := fire_due(operator, epoch, step, budget.state_part_bytes)):
             epoch.record_memory_load(estimate_batch_bytes(fired.batch) / budget.epoch_bytes, {plan.name: 1.0})
@@ -203,8 +211,8 @@ class Executor:
                 allow_new_bases, may_compact = epoch.command.allow_new_bases, not epoch.command.defers_compaction
                 for info, content in operator.store.checkpoint(allow_new_bases, upload_compaction, may_compact):
                     self._uploader.add_segment(epoch.done, info, content)
-            elif isinstance(operator, SinkOperator) and (batch := operator.take_output()) is not None:
-                self._write_output(plan.name, batch, epoch)
+            elif isinstance(operator, SinkOperator) and (part := operator.take_output()):
+                self._write_output(plan.name, *part, epoch)
             epoch.done.checkpoint_s += time.monotonic() - start_s
         return step
 
@@ -223,7 +231,7 @@ class Executor:
         """Report an epoch that every operator has processed."""
         if epoch.command.is_checkpoint and (letters := epoch.dead_letters):
             batch = Batch.from_records([letter.operator for letter in letters], time.time_ns() // 10**6, letters)
-            self._write_output(DEAD_LETTER_OUTPUT, batch, epoch)
+            self._write_output(DEAD_LETTER_OUTPUT, len(batch), encode_batch(batch), epoch)
         if epoch.command.reports_loads or epoch.command.is_checkpoint:
             loads = epoch.meter.build_loads(
                 epoch.plan, epoch.unreported_counts, self._environment.stores, epoch.command.reports_loads
@@ -238,6 +246,32 @@ class Executor:
         operators, edges = self._environment.graph.operators, epoch.plan.operators[index].outputs
         feeds_sink = any(operators[edge.operator_index].kind == "sink" for edge in edges)
         return OperatorStep(index, watermark, self._locate_record, self._report_progress, feeds_sink=feeds_sink)
+
+    def _create_guard(self, epoch: Epoch, step: OperatorStep, get_busy_s: Callable[[], float]) -> EpochGuard | None:
+        if not epoch.command.max_work_s:
+            return None
+        guard = EpochGuard(epoch, self._tasks, self._environment.memory_budget, get_busy_s)
+        step.check_budget = guard.check_budget
+        return guard
+
+    def _run_chain(self, encoded: OrderedBatch, epoch: Epoch, source_step: OperatorStep) -> None:
+        """The task of each operator in the chain then only sends its results."""
+
+        def switch_operator(index: int) -> None:
+            self._environment.marker.set_operator(epoch.plan.operators[index].name)
+            if epoch.command.epoch != epoch.command.initial_epoch:
+                self._timer.switch_counters(epoch.meter.counters[index])
+
+        links = []
+        for index in epoch.plan.operators[source_step.operator_index].chain_indexes:
+            operator, step = self._environment.job.vertices[index].implementation, self._create_step(index, epoch)
+            assert isinstance(operator, RecordMapOperator)
+            links.append(ChainLink(operator, step, self._create_guard(epoch, step, self._timer.measure_busy_s)))
+        reader = self._readers[source_step.operator_index]
+        output = run_source_chain(encoded, reader, source_step, links, epoch, switch_operator)
+        for link in links:
+            inbox = self._tasks.inboxes[epoch.command.epoch, link.step.operator_index]
+            inbox.chain_result = output if link is links[-1] else None, link.step
 
     def _locate_record(self, records: OrderedBatch, index: int) -> SourceLocation | None:
         if (position := records.locate_record(index)) is None:
@@ -307,19 +341,10 @@ class Executor:
             epoch.done.output_load += (operator.buffered_bytes - previous_bytes) / budget.epoch_bytes
             counters.records_in += 0 if operator.counts_published_records else len(records)
             return None
-        previous_count = counters.records_in
-
-        def count_records(count: int) -> None:
-            counters.records_in = previous_count + step.loop_start_count + count
-
-        step.count_calls = count_records
-        if isinstance(operator, StatefulOperator):
-            output = self._process_in_parts(operator, records, task, step)
-        else:
-            output = operator.process_records(records, step)
-        step.count_calls = None
-        counters.records_in = previous_count + len(records)
-        return output
+        with step.count_records(counters, len(records)):
+            if isinstance(operator, StatefulOperator):
+                return self._process_in_parts(operator, records, task, step)
+            return operator.process_records(records, step)
 
     def _process_in_parts(
         self, operator: StatefulOperator, records: OrderedBatch, task: ProcessTask, step: OperatorStep
@@ -362,12 +387,20 @@ class Executor:
             records = keyed.mark_branch(step.operator_index, edge.branch_rank) if keyed else None
             if records and edge.is_right_side:
                 records = records.mark_right_side()
-            if edge.shuffle is None:
+            operator = vertices[step.operator_index].implementation
+            has_batch_function = isinstance(operator, Operator) and operator.has_batch_function
+            if edge.shuffle is None or (
+                records
+                and len(outputs) == 1
+                and not has_batch_function
+                and edge.shuffle.has_only_receiver(epoch.plan.addresses[self._environment.slot])
+                and has_exclusive_records(records.batch)
+            ):
                 inbox = self._tasks.inboxes[epoch.command.epoch, edge.operator_index]
                 inbox.message_count += 1
                 if records:
-                    operator = vertices[step.operator_index].implementation
-                    if isinstance(operator, Operator) and operator.has_batch_function:
+                    inbox.uncopied_count += len(records) if edge.shuffle else 0
+                    if has_batch_function:
                         records = OrderedBatch(copy_result_batch(records.batch), records.positions, records.paths)
                     inbox.local_batches.append(records)
                 continue
@@ -385,10 +418,9 @@ class Executor:
         if remote_messages:
             self._environment.send(remote_messages)
 
-    def _write_output(self, sink: str, batch: Batch, epoch: Epoch) -> None:
-        content = encode_batch(batch)
+    def _write_output(self, sink: str, record_count: int, content: bytes, epoch: Epoch) -> None:
         info = OutputInfo(
-            sink, epoch.command.epoch, epoch.plan.part_index, len(batch), xxhash.xxh3_64_intdigest(content)
+            sink, epoch.command.epoch, epoch.plan.part_index, record_count, xxhash.xxh3_64_intdigest(content)
         )
         self._uploader.add_output(epoch.done, info, content)
         self._publisher.add_part(OutputRef(info, content))

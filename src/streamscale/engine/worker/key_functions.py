@@ -1,5 +1,6 @@
 """Applies the key function of an edge. It runs in the sender, with the receiver's on_error."""
 
+from contextlib import suppress
 from operator import itemgetter
 
 from streamscale.api.job import KeyFunction, RecordKeyFunction, Vertex
@@ -48,6 +49,9 @@ def _build_record_keys(
     step.input_snapshot = None
     if may_modify_records(function):
         step.save_input(records, on_error)
+    else:
+        with suppress(Exception):  # It runs no code of the job, so it needs no progress reports, and can run again.
+            return records, build_keys(map(function.get_key, records.batch.to_records()))
     keys = call_per_record(function.get_key, records, step, on_error)
     try:
         return records, build_keys(keys)

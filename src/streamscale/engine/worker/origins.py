@@ -74,6 +74,7 @@ def start_reading(readers: Mapping[int, SourceReader], epoch: Epoch, operator_in
         record_limit = math.ceil(record_limit * min(1.0, max(_MIN_RECORD_LIMIT_FRACTION, fraction)))
     if plan.name in epoch.command.paused_sources:
         record_limit = 0
+    reader.defers_decoding = bool(plan.chain_indexes)
     reader.set_coordinator_time_ms(epoch.command.coordinator_time_ms)
     reader.start_epoch(epoch.command.epoch, record_limit, epoch.command.idle_rules.get(plan.name, IdleRule()))
     discover_partitions(reader, epoch, operator_index)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
+from streamscale.api.encoded_source import EncodedSource
 from streamscale.api.job import Job, KeyFunction, RecordKeyFunction, Vertex
 from streamscale.engine.event_time.graph_order import (
     find_in_band_operators,
@@ -14,6 +15,7 @@ from streamscale.engine.event_time.graph_order import (
 from streamscale.engine.exchange.relay import build_relay_grid
 from streamscale.engine.exchange.routing import Routing, Shuffle, plan_routing
 from streamscale.engine.operators.combining import CombineOperator
+from streamscale.engine.operators.stateless import RecordMapOperator
 from streamscale.engine.operators.tables import LookupOperator
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot, get_slot_shares
@@ -53,6 +55,7 @@ class OperatorPlan:
     marks_results: bool = False  # see OperatorStep
     is_routed_evenly: bool = False
     watermark_name: str = ""  # the operator whose watermark it has: itself, or the window for which it combines
+    chain_indexes: list[int] = field(default_factory=list)  # of a source: the operators for run_source_chain
     runs_ahead: bool = False  # its later epochs go before the earlier ones of the worker's other operators
 
 
@@ -116,6 +119,8 @@ class WorkerPlan:
             sole = plan.outputs[0] if len(plan.outputs) == 1 else None
             if sole and routing[graph.operators[sole.operator_index].name][sole.input_index] == "local":
                 sole.shuffle = None
+        for index, plan in self.operators.items():
+            plan.chain_indexes = list_chain_indexes(job, index)
         self._mark_leading_operators(graph)
 
     def apply_shift(self, shift: Shift) -> "WorkerPlan":
@@ -215,6 +220,27 @@ class WorkerPlan:
         if group not in self._holders:
             self._holders[group] = get_owning_workers(self.assignment, group)
         return self._holders[group]
+
+
+def list_chain_indexes(job: Job, source_index: int) -> list[int]:
+    """Return the per-record operators that follow an EncodedSource in its subtasks, up to a branch, union or key."""
+    vertex, indexes = job.vertices[source_index], list[int]()
+    if not (isinstance(vertex.implementation, EncodedSource) and vertex.implementation.can_defer_decoding()):
+        return indexes
+    while True:
+        receivers = [
+            index
+            for index, each in enumerate(job.vertices)
+            for edge in each.inputs
+            if edge.upstream == vertex.spec.name
+        ]
+        if len(receivers) != 1:
+            return indexes
+        vertex = job.vertices[receivers[0]]
+        is_forward = [edge.partitioning for edge in vertex.spec.inputs] == ["forward"] and not vertex.inputs[0].get_keys
+        if not (is_forward and type(vertex.implementation) is RecordMapOperator):
+            return indexes
+        indexes += receivers
 
 
 def _get_watermark_name(vertex: Vertex) -> str:

@@ -11,6 +11,7 @@ from streamscale.api.connectors import DeadLetter
 from streamscale.engine.event_time.in_band import WatermarkSteps
 from streamscale.engine.exchange.messages import Chunk, LargeChunk, OperatorInput, Records, Transfer
 from streamscale.engine.operators.asynchronous import CallBatch, CallTotals
+from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.sources.cut import CombinedCut
 from streamscale.engine.worker.meter import Meter
 from streamscale.engine.worker.plan import WorkerPlan
@@ -59,6 +60,9 @@ class Inbox:
     chunks: list[Chunk] = field(default_factory=list)
     broadcasts: list[Chunk] = field(default_factory=list)  # see Shuffle.build_broadcast
     local_batches: list[OrderedBatch] = field(default_factory=list)
+    uncopied_count: int = 0  # the records in local_batches that are from an exchange
+    # If the operator has already run in its source's task: its output, if it is the last such one, and its step.
+    chain_result: tuple[OrderedBatch | None, OperatorStep] | None = None
     handover_count: int = 0
     handover_chunks: list[bytes] = field(default_factory=list)
     handover_watermark: Watermark = field(default_factory=Watermark)
@@ -183,9 +187,9 @@ class TaskQueue:
         return [task for queue in self._call_queues.values() for task in queue]
 
     def count_queued_records(self, operator_index: int) -> int:
-        """Return the records that other workers have sent for the operator's later epochs."""
+        """Return the records that have arrived over exchanges for the operator's later epochs."""
         inboxes = [inbox for (_, index), inbox in list(self.inboxes.items()) if index == operator_index]
-        return sum([chunk.count_records() for inbox in inboxes for chunk in inbox.chunks])
+        return sum([inbox.uncopied_count + sum(map(Chunk.count_records, inbox.chunks)) for inbox in inboxes])
 
     def count_queued_tasks(self, operator_index: int) -> int:
         return len(self._queues[operator_index])

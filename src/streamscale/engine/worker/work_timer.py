@@ -34,6 +34,11 @@ class WorkTimer:
         self._counters.cpu_s += min(busy_s, self._times.cpu_s - previous.cpu_s)
         self._counters.core_wait_s += self._times.core_wait_s - previous.core_wait_s
 
+    def switch_counters(self, counters: OperatorMetrics) -> None:
+        """Count the task's further time as another operator's."""
+        self.update_counters()
+        self._counters = counters
+
     def measure_busy_s(self) -> float:
         """Return the running task's busy time so far."""
         self.update_counters()
