@@ -6,7 +6,14 @@ import pytest
 
 from streamscale.cli.main import main
 from streamscale.cluster.team_api import TeamSettings
-from tests.support.cluster import OutputReader, rescale_and_wait, start_cluster, submit_file, wait_for_state
+from tests.support.cluster import (
+    OutputReader,
+    rescale_and_wait,
+    run_command,
+    start_cluster,
+    submit_file,
+    wait_for_state,
+)
 from tests.support.waiting import wait_until
 
 JOB = """
@@ -101,6 +108,15 @@ def test_absent_key_and_stateless_operator_are_errors(read_state):
     for operator in ("sum", "hours"):
         assert f"key 'bob' has no state in operator '{operator}'" in read_state(operator, "bob")
     assert "stateful ones: sum, amounts, count, hours" in read_state("events", "ann")
+
+
+def test_relative_directories_are_those_of_the_command_and_not_of_the_job(cluster):
+    def run_state(credentials):
+        arguments = ("ads.accounts", "count", "--key=ann", "--directory=cluster", f"--credentials={credentials}")
+        return run_command("state", *arguments, cwd=cluster.directory.root.parent)
+
+    assert '"count":501' in run_state("ads").stdout
+    assert (result := run_state("mistyped")).returncode == 2 and "mistyped" in result.stderr
 
 
 def test_state_of_a_cancelled_job_can_be_read(cluster, read_state):

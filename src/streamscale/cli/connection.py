@@ -2,7 +2,7 @@
 
 import argparse
 import os
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 def add_directory_argument(parser: argparse._ActionsContainer) -> None:
     parser.add_argument(
         "--directory",
-        type=Path,
+        type=_parse_directory,
         default=os.environ.get("STREAMSCALE_DIRECTORY", ".streamscale"),
         help="the directory of a local cluster (default: $STREAMSCALE_DIRECTORY or ./.streamscale)",
     )
@@ -36,7 +36,7 @@ def add_connection_arguments(parser: argparse.ArgumentParser) -> None:
     group.add_argument(
         "--credentials",
         metavar="DIRECTORY",
-        type=Path,
+        type=_parse_directory,
         default=os.environ.get("STREAMSCALE_CREDENTIALS"),
         help="a team's credentials, or those for --controller (default: $STREAMSCALE_CREDENTIALS, or local ones)",
     )
@@ -66,11 +66,12 @@ def create_client(arguments: argparse.Namespace) -> "ClusterClient":
         return ClusterClient(lambda: urls, find_credentials(arguments))
     if not is_locked(directory.owner_lock):
         raise ClusterUnavailableError(
-            f"no cluster is running in {directory.root.absolute()}; "
+            f"no cluster is running in {directory.root}; "
             "start one with `streamscale up`, or pass --directory or --controller"
         )
     credentials = load_credentials(directory.credentials)
-    with suppress(InvalidInputError):  # Other credentials are for another cluster.
+    # The variable can be for another cluster. A mistyped option must not give the command the cluster's token.
+    with suppress(InvalidInputError) if "STREAMSCALE_CREDENTIALS" in os.environ else nullcontext():
         if get_token_kind((given := find_credentials(arguments)).token) == "team":
             credentials = given
     return ClusterClient(directory.read_controller_urls, credentials)
@@ -81,6 +82,11 @@ def find_credentials(arguments: argparse.Namespace) -> "Credentials":
     from streamscale.transport.credentials import load_credentials
 
     return load_credentials(arguments.credentials or ClusterDirectory(arguments.directory).credentials)
+
+
+def _parse_directory(text: str) -> Path:
+    """A command can change its working directory to run a job's code."""
+    return Path(text).absolute()
 
 
 def _validate_url(url: str) -> str:

@@ -129,7 +129,8 @@ def _describe_load_error(error: Exception, program: JobProgram, directory: Path)
         return get_error_message(error)
     description = describe_error(error)
     if isinstance(error, ModuleNotFoundError):
-        return f"{description}; install the module here and on every node, or ship it with --include"
+        remedy = "install the module here and on every node, list it in --requirements, or ship it with --include"
+        return f"{description}; {remedy}"
     if isinstance(error, FileNotFoundError) and str(error.filename).startswith(f"{directory}/"):
         return f"{os.path.relpath(error.filename, directory)} is not among the job's files; ship it with --include"
     if isinstance(error, KeyError) and ".parameters" in program.source_code:
