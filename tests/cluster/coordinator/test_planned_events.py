@@ -2,6 +2,8 @@
 
 import pytest
 
+from streamscale.checkpoint.manifest import SubtaskLoad
+from streamscale.cluster.coordinator.epochs import long_epochs
 from streamscale.cluster.coordinator.recovery import early_restore
 from streamscale.graph.assignment import get_node_ids
 from tests.cluster.coordinator.simulation.cluster import NODE_IDS, SimulatedCluster, parse_placement, run_checked_job
@@ -56,6 +58,17 @@ def test_handover_repeats_no_epoch(cluster, is_taken_over):
         cluster.list_coordinators()[0].is_alive = False
         cluster.start_coordinator()
     assert wait_for_next_attempt(cluster, timeout_s=8) == attempt.epochs.started_epoch
+
+
+@pytest.mark.parametrize(("cpu", "expected_spacing_s"), [(0.01, 3), (0.3, 0)])
+def test_only_a_small_job_gets_long_epochs_directly_after_a_takeover(cluster, monkeypatch, cpu, expected_spacing_s):
+    monkeypatch.setattr(long_epochs, "MIN_FLEET_JOB_COUNT", 1)
+    cluster.run_rescale(parse_placement("a0", "a0"), loads=dict.fromkeys(["events", "count"], SubtaskLoad(cpu)))
+    cluster.list_coordinators()[0].is_alive = False
+    cluster.start_coordinator()
+    wait_for_next_attempt(cluster, timeout_s=8)
+    cluster.scheduler.run_for(2)
+    assert get_attempt(cluster).long_epochs.spacing_s == expected_spacing_s
 
 
 def test_node_with_a_stalled_disk_is_left_until_the_disk_responds(cluster):

@@ -55,6 +55,9 @@ class JobContext:
         self.shift_history: ShiftHistory | None = None  # of the latest attempt, unless its loans cannot continue
         self.download_pacer = DownloadPacer(self.workers)
         self.measurements = JobMeasurements({}, self.committed.checkpoint_time_s)
+        # After a takeover, a busy job would otherwise count as small, and get long epochs until it is measured.
+        parallelism = self.deployment.assignment.get_parallelism()
+        self.measurements.busy_slots = {name: load.cpu * parallelism.get(name, 0) for name, load in self.loads.items()}
         self._restore_state_bytes()
         self._restore_freshness(now_s)
         self.events = RecentEvents()
