@@ -40,7 +40,7 @@ class RandomShifts:
     def __init__(self, harness):
         self.harness, self.random = harness, np.random.default_rng(harness.random.randrange(1000))
         self.counts = Counter()
-        self.context = SimpleNamespace(record=SimpleNamespace(graph=harness.graph))
+        self.context = SimpleNamespace(log_message=print, record=SimpleNamespace(graph=harness.graph))
         self.create_planner(harness.assignment)
 
     def roll_back(self, assignment):

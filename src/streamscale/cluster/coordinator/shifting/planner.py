@@ -83,6 +83,8 @@ class ShiftPlanner:
         continued_loans = self._apply_holders(epoch, holders)
         for group, loans in self._loans.items():
             loans.lent_at_s = history.loans[group].lent_at_s
+        if lent_count := sum([len(loans.lent_key_groups) for loans in history.loans.values()]):
+            self._context.log_message(f"{self.count_lent_key_groups()} of {lent_count} lent key groups stay lent")
         return continued_loans
 
     def add_samples(self, content: bytes) -> None:
