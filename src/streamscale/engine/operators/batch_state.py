@@ -132,7 +132,7 @@ def read_patched_values(state: BatchState, name: str) -> list[bytes]:
 def write_patched_values(state: BatchState, name: str, values: list[bytes], uses_patches: bool) -> None:
     """Store the changed ones of the values of all keys."""
     read_patched_values(state, name)
-    state._patched_values.pop(name).write_values(values, uses_patches)
+    state._patched_values.pop(name).write_values(values, state.record_counts if uses_patches else None)
     state._operator.max_written_bytes = max(state._operator.max_written_bytes, sum(map(len, values)))
 
 

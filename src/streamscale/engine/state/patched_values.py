@@ -7,7 +7,8 @@ See journal/value-patches.md.
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import count
+from itertools import compress, count
+from operator import ne
 from typing import Protocol
 
 import numpy as np
@@ -20,7 +21,8 @@ from streamscale.engine.state.table import RowTable
 from streamscale.graph.key_groups import Hashes, mix_integers
 from streamscale.storage.base import CorruptObjectError
 
-# A shorter value costs less CPU time to upload than to compare. Stored state depends on this: it must never rise.
+# A value with fewer bytes for each of its changes costs less CPU time to upload than to compare.
+# Stored state depends on this: it must never rise.
 MIN_PATCHED_BYTES = 1024
 # A value is written whole once its patches, or the change of its length, exceed this fraction of the stored version.
 _MAX_PATCH_FRACTION = 0.5
@@ -49,20 +51,24 @@ class PatchedValues:
     def __init__(self, store: _ValueStore, table: RowTable, column: str, rows: Rows) -> None:
         self._store, self._table, self._column, self._rows = store, table, column, rows
         self.values = store.read_bytes(column, rows)
-        self._base_lengths = list(map(len, self.values))
         self._patches = defaultdict[int, list[tuple[int, bytes]]](list)  # index -> the row and content of each level
-        if max(self._base_lengths, default=0) >= MIN_PATCHED_BYTES:
+        self._has_long_value = max(map(len, self.values), default=0) >= MIN_PATCHED_BYTES
+        self._base_lengths = list(map(len, self.values)) if self._has_long_value else []
+        if self._has_long_value:
             self._apply_patches()
 
-    def write_values(self, values: Sequence[bytes], uses_patches: bool = True) -> None:
-        """Store one value for each row. An unchanged one changes no row."""
-        indexes = [index for index, (old, new) in enumerate(zip(self.values, values, strict=True)) if old != new]
-        if self._patches or (uses_patches and max(self._base_lengths, default=0) >= MIN_PATCHED_BYTES):
-            indexes = self._write_patches(indexes, values, uses_patches)
-        if len(indexes) == len(values):
+    def write_values(self, values: Sequence[bytes], change_counts: NDArray[np.int64] | int | None = 1) -> None:
+        """Store one value for each row. An unchanged one changes no row.
+
+        change_counts has the number of calls that may have changed each value. None writes all of them whole.
+        """
+        is_changed = list(map(ne, self.values, values))
+        if self._patches or (change_counts is not None and self._has_long_value):
+            is_changed = self._write_patches(is_changed, values, change_counts)
+        if all(is_changed):
             self._store.write_bytes(self._column, self._rows, values)
-        elif indexes:
-            self._store.write_bytes(self._column, self._rows.take(indexes), [values[index] for index in indexes])
+        elif any(is_changed):
+            self._store.write_bytes(self._column, self._rows.compress(is_changed), list(compress(values, is_changed)))
 
     def _apply_patches(self) -> None:
         if not (levels := list(find_patch_rows(self._table, self._table.get_records(self._rows)))):
@@ -75,31 +81,34 @@ class PatchedValues:
             if not content.startswith(xxhash.xxh3_64_digest(value)):
                 raise CorruptObjectError(f"a patched value of column {self._column!r} does not match its checksum")
 
-    def _write_patches(self, indexes: list[int], values: Sequence[bytes], uses_patches: bool) -> list[int]:
-        """Replace the patches of the changed values at indexes, and return those that must be written whole."""
-        whole_indexes, patched_indexes, levels, contents, obsolete_rows = [], [], [], [], []
-        for index in indexes:
-            level, content = self._build_patch(index, values[index]) if uses_patches else (0, b"")
+    def _write_patches(
+        self, is_changed: list[bool], values: Sequence[bytes], change_counts: NDArray[np.int64] | int | None
+    ) -> list[bool]:
+        """Replace the patches of the changed values, and return which of those must be written whole."""
+        is_whole, patched_indexes, levels, contents, obsolete_rows = is_changed.copy(), [], [], [], []
+        min_lengths = np.inf if change_counts is None else np.maximum(change_counts, 1) * MIN_PATCHED_BYTES
+        is_long = (np.array(self._base_lengths) >= min_lengths).tolist()
+        for index in compress(count(), is_changed):
+            level, content = self._build_patch(index, values[index]) if is_long[index] else (0, b"")
             obsolete_rows += [row for row, _ in self._patches[index][level:]]
             if level:
                 patched_indexes.append(index)
                 levels.append(level)
                 contents.append(content)
-            else:
-                whole_indexes.append(index)
+                is_whole[index] = False
         if obsolete_rows:
             self._store.delete(np.array(obsolete_rows))
         if contents:
             records = self._table.get_records(self._rows.take(patched_indexes))
             rows = self._store.find_auxiliary_rows(*_derive_identities(records, np.array(levels)))
             self._store.write_bytes(self._column, rows, contents)
-        return whole_indexes
+        return is_whole
 
     def _build_patch(self, index: int, value: bytes) -> tuple[int, bytes]:
         """Return the level and content of the value's last patch, or level 0 if it must be written whole."""
         base_length, lengths = self._base_lengths[index], [len(content) for _, content in self._patches[index]]
         max_bytes = _MAX_PATCH_FRACTION * base_length
-        if base_length < MIN_PATCHED_BYTES or abs(len(value) - base_length) > max_bytes:
+        if abs(len(value) - base_length) > max_bytes:
             return 0, b""
         content = encode_patch(patch := compute_patch(self.values[index], value))
         while lengths and lengths[-1] <= max(_MIN_LEVEL_BYTES, _LEVEL_RATIO * len(content)):
