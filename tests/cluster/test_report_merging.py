@@ -43,6 +43,7 @@ def build_report(*values):
         window_inputs={"count": (sum(values), len(values))},
         partition_states={"events": dict.fromkeys(values, b"state")},
         unread_since_s=min(values),
+        start_delay_s=min(values),
         checkpoint_s=0.01,
         download_wait_s=max(values),
         segments=list(values),
@@ -56,7 +57,8 @@ def build_report(*values):
 
 def test_every_field_is_merged():
     expected, empty = build_report(2, 3), EpochDone(0, 0)
-    assert ReportMerger().merge_reports({0: build_report(2), 1: EpochDone(1, 1), 2: build_report(3)}) == expected
+    reports = {0: build_report(2), 1: EpochDone(1, 1, start_delay_s=4), 2: build_report(3)}
+    assert ReportMerger().merge_reports(reports) == expected
     unset_fields = [name for name in EpochDone.__struct_fields__ if getattr(expected, name) == getattr(empty, name)]
     assert unset_fields == ["pending_segments", "pending_outputs", "upload_s", "work_samples"]
 

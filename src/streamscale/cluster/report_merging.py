@@ -35,6 +35,7 @@ class ReportMerger(Generic[Sender]):
             return first
         work_s = _select_load({sender: each.work_s for sender, each in reports.items()}, self._recent_work_s[""])
         total = EpochDone(first.attempt, first.epoch, work_s)
+        total.start_delay_s = min([each.start_delay_s for each in reports.values()])  # of the earliest read
         if any((times_s := {sender: each.checkpoint_s for sender, each in reports.items()}).values()):
             total.checkpoint_s = _select_load(times_s, self._recent_checkpoint_s)
         origins: dict[str, dict[Sender, OriginReport]] = {}

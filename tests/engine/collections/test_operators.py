@@ -69,8 +69,7 @@ def test_output_equals_that_of_plain_values_through_faults(start_workers, monkey
             shifts.rescale(harness.build_assignment(range(1, 4), slot_count=4))
         elif action == "kill":
             harness.kill_worker(generator.choice(list(harness.workers)))
-            harness.deploy(harness.assignment)
-            shifts.start_attempt()
+            shifts.roll_back(harness.assignment)
         harness.checkpoint()
     assert harness.output["output"] == compute_expected_output(events, plain_class, change, on_error != "fail")
     assert count_state_bytes(harness) == 0
