@@ -15,7 +15,15 @@ The log has each part's record count, but none by key. So all partitions count a
 already converts between offsets and records, so arrivals and backlog need no part to be loaded. Retention deletes the history from which that count derives, so a partition's proof anchors
 its offset at one checkpoint: the job's ID, the epoch, its cut time and a log position. The same anchor shows an expiry, a deleted job and a restored log.
 
-Loading every part in every subtask limits one source to the decoding speed of one core. Parts that are sorted and indexed by key group would remove that limit, at the cost of a new output format.
+Every subtask first decoded every part, so more subtasks did not raise the source's rate at all. A subtask now decodes the keys, and skips the others' records. CPU µs in each subtask for each record of the sink (measured, parts of 50,000, without the download):
+
+| Record | Before, at any parallelism | 1 subtask | 2 | 4 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| 3 fields, 63 bytes | 0.66 | 0.72 | 0.57 | 0.42 | 0.31 |
+| 12 fields, 197 bytes | 1.79 | 1.86 | 1.27 | 0.81 | 0.44 |
+| 40 fields, 647 bytes | 4.53 | 4.57 | 2.81 | 1.66 | 0.75 |
+
+Parts that are sorted and indexed by key group would also divide the download, at the cost of a new output format.
 
 ## The watermark
 

@@ -44,6 +44,7 @@ def _get_key_text(key: Any) -> str:
 
 
 _JSON_ENCODER = msgspec.json.Encoder(enc_hook=_get_key_text)
+_decode_raw_elements = msgspec.msgpack.Decoder(list[msgspec.Raw]).decode
 
 
 class ColumnType(msgspec.Struct, frozen=True, array_like=True):
@@ -165,11 +166,34 @@ def join_stored_batches(batches: Sequence[StoredBatch]) -> bytes:
 
 def decode_batch(content: bytes | memoryview) -> Batch:
     """Return the records of an output part, in source order."""
+    return _decode_stored_batch(parse_stored_batch(content))
+
+
+def parse_stored_batch(content: bytes | memoryview) -> StoredBatch:
+    """Return the columns of an output part, without decoding them."""
     stored = msgspec.msgpack.decode(content, type=StoredBatch)
     latest_version = OUTPUT_FORMAT.latest_version
     if not 1 <= stored.version <= latest_version:
         raise ValueError(f"output part has format version {stored.version}; expected 1 to {latest_version}")
+    return stored
+
+
+def decode_keys_and_times(stored: StoredBatch) -> Batch:
+    return _decode_stored_batch(StoredBatch(stored.version, [], stored.types[:2], stored.buffers[:2]))
+
+
+def decode_rows(stored: StoredBatch, rows: Array) -> Batch:
+    """Return the records at the ascending indexes rows. Skipping an object takes a tenth of the time of decoding it."""
+    if len(rows) < len(decode_column(stored.types[1], stored.buffers[1:2])):
+        buffers = [_select_rows(*column, rows) for column in zip(stored.types, stored.buffers, strict=True)]
+        stored = msgspec.structs.replace(stored, buffers=buffers)
     return _decode_stored_batch(stored)
+
+
+def _select_rows(column_type: ColumnType, buffer: memoryview, rows: Array) -> memoryview:
+    if _has_objects(column_type):
+        return memoryview(encode_value(list(map(_decode_raw_elements(buffer).__getitem__, rows.tolist()))))
+    return encode_column_ranges(decode_column(column_type, [buffer])[rows], [(0, len(rows))])[0]
 
 
 def _decode_stored_batch(stored: StoredBatch) -> Batch:

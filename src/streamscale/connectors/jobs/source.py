@@ -21,7 +21,7 @@ from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.graph.spec import validate_name
 from streamscale.graph.watermark import NO_WATERMARK_MS
 from streamscale.records.batch import Array, Batch, concatenate_batches
-from streamscale.records.encoding import decode_batch
+from streamscale.records.encoding import decode_keys_and_times, decode_rows, parse_stored_batch
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore
 from streamscale.storage.factory import open_store
 
@@ -53,8 +53,9 @@ class _Cursor:
 
 
 class _DecodedPart(NamedTuple):
-    batch: Batch
-    rows: dict[int, Array]  # by partition index, ascending
+    batch: Batch  # the records of this subtask's partitions
+    batch_rows: Array  # the row in the part of each
+    rows: dict[int, Array]  # by partition index: its rows in the part, ascending
 
 
 class JobSource(Source):
@@ -158,7 +159,7 @@ class JobSource(Source):
                         break
                     decoded[info], rows = part, part.rows[cursor.index]
                     rows = rows[slice(*rows.searchsorted([start - first_offset, end - first_offset]))]
-                    batches.append(part.batch.take(rows))
+                    batches.append(part.batch.take(part.batch_rows.searchsorted(rows)))
                     offsets.append(rows + first_offset)
                     record_count += len(rows)
                     if end < first_offset + info.record_count:
@@ -261,15 +262,16 @@ class JobSource(Source):
         if part := self._decoded.get(reference.info):
             return part
         try:
-            batch = decode_batch(read_output(self._store, reference))
+            stored = parse_stored_batch(read_output(self._store, reference))
         except (ObjectNotFoundError, StoredFormatError):
             if not (self._log and self._log.is_expired(checkpoint.epoch)):
                 raise
             self._log = None
             return None
+        batch = decode_keys_and_times(stored)
         checkpoint.largest_part = max(checkpoint.largest_part, (len(batch), int(np.median(batch.times_ms))))
         checkpoint.max_time_ms = max(checkpoint.max_time_ms, int(batch.times_ms.max()))
         indexes = get_key_groups(hash_keys(batch.keys)[0], len(self._indexes))
-        return _DecodedPart(
-            batch, {each.index: np.flatnonzero(indexes == each.index) for each in self._cursors.values()}
-        )
+        rows = {each.index: np.flatnonzero(indexes == each.index) for each in self._cursors.values()}
+        own_rows = np.flatnonzero(np.isin(indexes, list(rows)))
+        return _DecodedPart(decode_rows(stored, own_rows), own_rows, rows)
