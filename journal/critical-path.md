@@ -158,3 +158,5 @@ What stands in the way, worst first:
 4. Can one coordinator drive the full width, 3,500 workers on 176 machines, with shifts? A hundredth of the state answers that without the 79 store machines.
 5. Does a scale-up whose added subtasks borrow and keep their key groups leave the tenth fresh? And beside it, on machines of their own: do 4,000 jobs stay fresh with reserved cores and measured memory?
 6. With epochs of 0.2 s, does the full size keep up with 2 TB and the default policy, and how long does a destroyed machine stop it?
+7. At the full size, is the rate limited by the window or by the shifts themselves, whose transfers and reads were 29% of the path? Four tenths of it, with the same load and state
+   for each machine, alternate both settings, first at the input rate and then under a backlog.
