@@ -26,9 +26,12 @@ class WorkSample(NamedTuple):
     loan_count: float
     return_s: float
     return_count: float
+    # The bytes of the values that its operators have read, and of those that it has sent to borrowers.
+    read_bytes: float = 0.0
+    served_bytes: float = 0.0
 
 
-_FORMAT = "IHHQfffffff"
+_FORMAT = "IHHQfffffffff"
 _PACKER = struct.Struct(f"<{_FORMAT}")
 _DTYPE = np.dtype([(name, f"<{code}") for name, code in zip(WorkSample._fields, _FORMAT, strict=True)])
 

@@ -163,6 +163,15 @@ class ShiftDecision(Message):
     shift: Shift = {}
 
 
+class DownloadCopies(Message):
+    """The worker may soon borrow these key groups. It downloads their values, and replies CopiesDownloaded."""
+
+    generation: int
+    group: str
+    key_groups: bytes  # uint16
+    segments: list[SegmentRef]
+
+
 class PollSources(Message):
     """Takes the place of an idle job's epoch. Its only worker replies SourcesPolled."""
 
@@ -240,6 +249,7 @@ WorkerCommand = (
     Deploy
     | StartEpoch
     | ShiftDecision
+    | DownloadCopies
     | PollSources
     | Commit
     | FlushSinks
@@ -385,6 +395,13 @@ class LoanDownloads(Message):
     remaining_bytes: dict[str, int]  # by forward group: borrowed, and not yet copied from the lender
 
 
+class CopiesDownloaded(Message):
+    """Also sent if the download has failed."""
+
+    generation: int
+    group: str
+
+
 class Prefetched(Message):
     generation: int
     epoch: int
@@ -482,6 +499,7 @@ WorkerEvent = (
     | DeployRequest
     | RestoreProgress
     | LoanDownloads
+    | CopiesDownloaded
     | Prefetched
     | Published
     | PartPublished

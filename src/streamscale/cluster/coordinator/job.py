@@ -310,6 +310,8 @@ class JobMachine:
                 self._apply_event(AttemptEnded("a removed worker has rejected output", is_failure=False), now_s)
             case protocol.LoanDownloads() as downloads, WithAttempt(attempt=attempt) if attempt.shifts.rescale:
                 attempt.shifts.rescale.handle_report(slot, downloads, now_s)
+            case protocol.CopiesDownloaded() as reply, WithAttempt(attempt=attempt):
+                attempt.shifts.copy_downloads.handle_reply(slot, reply, now_s)
             case protocol.Prefetched() as reply, Prefetching(prefetch=prefetch):
                 prefetch.handle_reply(slot, reply, now_s)
             case protocol.Stalled(reason=reason), WithAttempt(attempt=attempt):

@@ -18,7 +18,7 @@ from streamscale.engine.operators.stateless import REJECTED, build_output
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.engine.operators.window import RecordWindowOperator
 from streamscale.engine.operators.window_functions import Window, WindowFunctions
-from streamscale.engine.state.values import split_by_size
+from streamscale.engine.state.value_files import split_by_size
 from streamscale.graph.key_groups import hash_keys
 from streamscale.records.batch import Array, Batch, Key
 from streamscale.records.ordering import OrderedBatch, order_fired_records

@@ -6,7 +6,7 @@ import numpy as np
 
 from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import compute_identities
-from streamscale.engine.state.values import split_by_size
+from streamscale.engine.state.value_files import split_by_size
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.records.grouping import group_identities

@@ -9,7 +9,7 @@ from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.batch_state import DUE_COLUMN
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.state.due_index import DueCounts
-from streamscale.engine.state.values import split_by_size
+from streamscale.engine.state.value_files import split_by_size
 from streamscale.protocol.worker import DueRange
 from streamscale.records.batch import Array
 from streamscale.records.ordering import OrderedBatch, concatenate_ordered

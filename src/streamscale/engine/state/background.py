@@ -88,6 +88,9 @@ class BackgroundIo:
     def submit_loan_copy(self, function: Callable[["BackgroundIo"], None]) -> None:
         self._loan_executor.submit(function, self)
 
+    def submit_warm_copy(self, function: Callable[[], None]) -> Future[None]:
+        return self._loan_executor.submit(function)
+
     def submit_local_copy(self, function: Callable[[], Result]) -> Future[Result]:
         return self._file_executor.submit(function)
 

@@ -11,7 +11,7 @@ from streamscale.engine.state.layout import LIVE, OFFSET_MASK, Rows
 from streamscale.engine.state.segments import SegmentDraft
 from streamscale.engine.state.table import RowTable
 from streamscale.engine.state.undo import ChangedRows
-from streamscale.engine.state.values import split_by_size
+from streamscale.engine.state.value_files import split_by_size
 from streamscale.graph.assignment import KeyGroupMask
 
 SEGMENT_BYTES = 16 << 20

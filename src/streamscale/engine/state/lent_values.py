@@ -57,6 +57,7 @@ class LentValues:
     """The references of one value field in the lent rows, for threads that must not access the table."""
 
     def __init__(self, files: Mapping[int, ValueFile], background: BackgroundIo) -> None:
+        self.served_bytes = 0  # in all calls of read_values
         self._files = files
         self._background = background
         # A reader holds it until it has the files, and a file is deleted only after move_values has left it.
@@ -93,6 +94,7 @@ class LentValues:
             if np.count_nonzero(self._rows.take(indexes) != rows):
                 raise LookupError("a requested row is not lent")
             references, files = self._references.take(indexes), dict(self._files)
+            self.served_bytes += int(references["length"].sum())
         return read_values(files, self._background, references)
 
 

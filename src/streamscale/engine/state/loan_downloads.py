@@ -8,7 +8,7 @@ import numpy as np
 from streamscale.engine.state.background import BackgroundIo
 from streamscale.engine.state.layout import Rows
 from streamscale.engine.state.table import RowTable
-from streamscale.engine.state.values import split_by_size
+from streamscale.engine.state.value_files import split_by_size
 from streamscale.graph.assignment import KeyGroupMask
 
 # One part is in flight at a time. The values that records need wait behind those of all workers of the node.

@@ -4,6 +4,7 @@ import math
 import secrets
 import shutil
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from pathlib import Path
 
 import numpy as np
@@ -64,6 +65,7 @@ class StateStore(StateAccess):
         # By key group: if it was lent at its last export_changes, the epoch after which that export lacks changes.
         self._export_gap_epochs = np.full(key_group_count, _NEVER)
         self._wake = wake
+        self._value_bytes = 0, 0  # the totals at the latest take_value_bytes
         self._committed_epoch = 0
         # The table and the undo log follow a key group from its acquired epoch to its released epoch.
         self._acquired_epochs = np.full(key_group_count, _NEVER)
@@ -91,6 +93,7 @@ class StateStore(StateAccess):
         may_retain = self._quota.free_ratio >= _MIN_RETAINING_FREE_RATIO
         if (expired := self._loans.commit(epoch, may_retain)) is not None:
             self._steps.run_task(self._drop_key_groups(expired))
+        self._table.warm_copies.expire_copies(may_retain)
         self._steps.delete_unused_files()
 
     def can_continue_loans(self, epoch: int, owned: KeyGroupMask, held: KeyGroupMask) -> bool:
@@ -260,6 +263,16 @@ class StateStore(StateAccess):
         for value_log in self._table.value_logs.values():
             value_log.replace_lender(lender)
 
+    def download_warm_copy(self, key_groups: KeyGroupMask, segments: list[SegmentRef]) -> Future[None]:
+        """Start to download the values of key groups that this store may borrow."""
+        return self._table.warm_copies.start_download(self._operator, key_groups, segments)
+
+    def take_value_bytes(self) -> tuple[int, int]:
+        """Return the bytes that the operator has read since the previous call, and those that borrowers have."""
+        logs, (read_bytes, served_bytes) = self._table.value_logs.values(), self._value_bytes
+        self._value_bytes = sum([log.read_bytes for log in logs]), sum([log.lent.served_bytes for log in logs])
+        return self._value_bytes[0] - read_bytes, self._value_bytes[1] - served_bytes
+
     def count_uncopied_bytes(self) -> int:
         """Return what the downloads of loans with copies_values have yet to cover."""
         return self._loan_downloader.count_remaining_bytes()
@@ -280,6 +293,7 @@ class StateStore(StateAccess):
         return self._loans.read_lent_values(field_name, rows)
 
     def close(self) -> None:
+        self._table.warm_copies.expire_copies(may_retain=False)
         self._background.close()
         for value_log in self._table.value_logs.values():
             value_log.close()

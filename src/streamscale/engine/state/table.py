@@ -15,6 +15,7 @@ from streamscale.engine.state.index import HashIndex
 from streamscale.engine.state.layout import LIVE, TOMBSTONE, Records, RowLayout, Rows, view_opaque
 from streamscale.engine.state.segments import ValueReader
 from streamscale.engine.state.values import ValueLog
+from streamscale.engine.state.warm_copies import WarmCopies
 from streamscale.graph.assignment import KeyGroupMask
 from streamscale.graph.key_groups import Hashes, get_key_groups
 
@@ -34,8 +35,9 @@ class RowTable:
         self._row_labels = SpillingArray(np.uint16, BLOCK_ROW_COUNT, directory / "key-groups")
         self._row_epochs = SpillingArray(np.uint32, BLOCK_ROW_COUNT, directory / "epochs")
         self.index = HashIndex(self._records, directory)
+        self.warm_copies = WarmCopies(layout, directory, background, quota)
         self.value_logs = {
-            name: ValueLog(self._records, name, directory / f"values-{index}", background, quota)
+            name: ValueLog(self._records, name, directory / f"values-{index}", background, quota, self.warm_copies)
             for index, name in enumerate(layout.value_fields)
         }
         # The identity of a free row matches no key. Zeros would: an integer key can hash to (0, 0).

@@ -239,3 +239,10 @@ def split_at_changes(labels: NDArray[Any]) -> list[slice]:
 
 def _read_file_ranges(descriptor: int, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
     return [os.pread(descriptor, length, offset) for offset, length in ranges]
+
+
+def split_by_size(sizes: NDArray[np.int64], target_bytes: int) -> list[slice]:
+    """Split sizes into consecutive slices, each of which exceeds target_bytes by less than its last element."""
+    if len(sizes) and sizes.sum() <= target_bytes:
+        return [slice(0, len(sizes))]
+    return split_at_changes((np.cumsum(sizes) - sizes) // target_bytes)

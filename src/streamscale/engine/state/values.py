@@ -33,8 +33,9 @@ from streamscale.engine.state.value_files import (
     build_references,
     group_by_file,
     read_values,
-    split_at_changes,
+    split_by_size,
 )
+from streamscale.engine.state.warm_copies import WarmCopies, compute_identities
 
 MAX_VALUE_BYTES = 1 << 30
 MIN_FILE_BYTES = 2 << 20
@@ -55,12 +56,20 @@ _Stream = Literal["written", "copied"]
 
 class ValueLog:
     def __init__(
-        self, records: SpillingArray, field_name: str, directory: Path, background: BackgroundIo, quota: DiskQuota
+        self,
+        records: SpillingArray,
+        field_name: str,
+        directory: Path,
+        background: BackgroundIo,
+        quota: DiskQuota,
+        warm_copies: WarmCopies,
     ) -> None:
         # A rollback to an earlier epoch would need values that were deleted to free disk space.
         self.min_rollback_epoch = 0
         self.max_value_bytes = 0  # of all values that it has held
         self.has_been_read = False
+        self.read_bytes = 0  # in all calls of read_rows
+        self._warm_copies = warm_copies
         self._records = records
         self._field_name = field_name
         self._quota = quota
@@ -113,18 +122,7 @@ class ValueLog:
 
     def request_borrowed_values(self, rows: Rows, references: Records) -> list[Future[None]]:
         """Start to copy the values of distinct rows that are still at a lender. Return the copies that cover them."""
-        completions, file_ids = [], references["location"] >> OFFSET_BITS
-        for file in self._borrowed_files.values():
-            (indexes,) = (file_ids == file.file_id).nonzero()
-            for copy in self._copies.values() if len(indexes) else ():
-                is_pending = copy.source is file and (copy.has_started or not copy.is_optional)
-                if is_pending and (is_covered := np.isin(rows[indexes], copy.rows, kind="sort")).any():
-                    indexes = indexes[~is_covered]
-                    completions.append(copy.completion)
-            for copy in self._create_copies(file, rows[indexes], references.take(indexes)):
-                self._background.submit_peer_read(copy.run_copy)
-                completions.append(copy.completion)
-        return completions
+        return self._request_from_lenders(rows, self._import_warm_values(rows, references))
 
     def is_borrowed(self, references: Records) -> NDArray[np.bool_]:
         return np.isin(references["location"] >> OFFSET_BITS, [file.file_id for file in self._borrowed_files.values()])
@@ -197,6 +195,7 @@ class ValueLog:
     def read_rows(self, rows: Rows, epoch: int) -> list[bytes]:
         self.has_been_read = True
         references = self._records.read_field(self._field_name, rows)
+        self.read_bytes += int(references["length"].sum())
         if self._borrowed_files:
             references = self._copy_borrowed_values(rows, references)
         if not self._blocks or not self._is_remote.take(references["location"] >> OFFSET_BITS).any():
@@ -258,10 +257,40 @@ class ValueLog:
         self._files.clear()
         self._active_files, self._copies = {}, {}
 
+    def _import_warm_values(self, rows: Rows, references: Records) -> Records:
+        """Make the borrowed values local that have a warm copy, and return the current references."""
+        if not self._warm_copies or not len(indexes := np.flatnonzero(self.is_borrowed(references))):
+            return references
+        records = self._records.take(rows[indexes])
+        identities = compute_identities(records["hash"], records["tag"])
+        found, values = self._warm_copies.read_values(identities, references.take(indexes))
+        if not values:
+            return references
+        indexes, previous, references = indexes[found], references, references.copy()
+        references["location"][indexes] = self.import_values(values, references["length"][indexes].astype(np.int64))
+        self._records.write_field(self._field_name, rows[indexes], references.take(indexes))
+        self.update_references(rows[indexes], previous.take(indexes), references.take(indexes))
+        return references
+
+    def _request_from_lenders(self, rows: Rows, references: Records) -> list[Future[None]]:
+        completions, file_ids = [], references["location"] >> OFFSET_BITS
+        for file in self._borrowed_files.values():
+            (indexes,) = (file_ids == file.file_id).nonzero()
+            for copy in self._copies.values() if len(indexes) else ():
+                is_pending = copy.source is file and (copy.has_started or not copy.is_optional)
+                if is_pending and (is_covered := np.isin(rows[indexes], copy.rows, kind="sort")).any():
+                    indexes = indexes[~is_covered]
+                    completions.append(copy.completion)
+            for copy in self._create_copies(file, rows[indexes], references.take(indexes)):
+                self._background.submit_peer_read(copy.run_copy)
+                completions.append(copy.completion)
+        return completions
+
     def _copy_borrowed_values(self, rows: Rows, references: Records) -> Records:
         """Return the local references. An earlier copy can be of a past loan, so its failure means nothing."""
         earlier = {copy.completion for copy in self._copies.values()}
-        while completions := self.request_borrowed_values(rows, references):
+        references = self._import_warm_values(rows, references)
+        while completions := self._request_from_lenders(rows, references):
             with self._background.measure_download_wait():
                 completed = wait(completions).done
             for key in [key for key, copy in self._copies.items() if copy.completion in completed]:
@@ -394,10 +423,3 @@ class ValueLog:
             copy.source.rows.append(rows.astype(np.uint32))
             if not copy.completion.cancelled():
                 copy.completion.result()
-
-
-def split_by_size(sizes: NDArray[np.int64], target_bytes: int) -> list[slice]:
-    """Split sizes into consecutive slices, each of which exceeds target_bytes by less than its last element."""
-    if len(sizes) and sizes.sum() <= target_bytes:
-        return [slice(0, len(sizes))]
-    return split_at_changes((np.cumsum(sizes) - sizes) // target_bytes)

@@ -379,7 +379,7 @@ class Attempt:
                 counters.firing_busy_s += (firing_fraction + search_fraction) * (counters.busy_s - previous_busy_s)
         self._environment.marker.set_operator("")
         if is_measured:
-            self._sample_task(epoch.sampler, plan.group, counters.records_in - previous_count)
+            self._sample_task(epoch.sampler, task.operator_index, counters.records_in - previous_count)
         # Records that were passed on without a copy stay alive until the next operator has run.
         if all(edge.shuffle for edge in plan.outputs) and not isinstance(task, CutTask):
             resume_cycle_collection()
@@ -392,11 +392,15 @@ class Attempt:
                 self._shifter.report_downloads(epoch)
             self._executor.finish_epoch(epoch)
 
-    def _sample_task(self, sampler: WorkSampler, group: str, record_count: int) -> None:
+    def _sample_task(self, sampler: WorkSampler, operator_index: int, record_count: int) -> None:
         """A wait for the slot budget is part of the task that has just ended, and one for values is not."""
-        timer = self._timer
+        timer, graph, store = self._timer, self._environment.graph, self._environment.stores.get(operator_index)
+        group, value_bytes = (
+            graph.group_names[graph.operators[operator_index].name],
+            store.take_value_bytes() if store else (0, 0),
+        )
         busy_s = max(time.monotonic(), timer.resume_at_s) - timer.started_at_s - timer.download_wait_s
-        sampler.add_work(group, max(0.0, busy_s), record_count, timer.download_wait_s)
+        sampler.add_work(group, max(0.0, busy_s), record_count, timer.download_wait_s, value_bytes)
 
     def _report_lost_output(self) -> None:
         if self._publisher.lost_since_s < math.inf:
@@ -420,7 +424,7 @@ class Attempt:
         self._environment.marker.set_operator("")
         if not publisher.stall_reason:
             self._publishing_s[info.sink] = self._publishing_s.get(info.sink, 0.0) + self._timer.finish_task()
-            self._sample_task(self._sampler, self._environment.graph.group_names[info.sink], 0)
+            self._sample_task(self._sampler, index, 0)
             if isinstance(operator, SinkOperator) and operator.counts_published_records:
                 counters.records_in += info.record_count
 

@@ -14,7 +14,7 @@ from streamscale.checkpoint.references import estimate_read_cost
 from streamscale.engine.exchange.messages import StateCopy
 from streamscale.engine.exchange.peers import MessagesLost
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
-from streamscale.engine.state.values import split_by_size
+from streamscale.engine.state.value_files import split_by_size
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.failures import describe_failure
 from streamscale.engine.worker.plan import WorkerPlan

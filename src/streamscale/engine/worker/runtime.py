@@ -17,6 +17,7 @@ from streamscale.engine.worker.failures import describe_failure
 from streamscale.engine.worker.output_capture import take_printed_lines
 from streamscale.engine.worker.restore_monitor import RestoreMonitor
 from streamscale.engine.worker.restores import LostLoansError
+from streamscale.engine.worker.shifts import download_copies
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.engine.worker.work_timer import WorkTimer
 from streamscale.protocol.deploy_bases import DeployBases
@@ -25,6 +26,7 @@ from streamscale.protocol.worker import (
     Commit,
     Deploy,
     DeployRequest,
+    DownloadCopies,
     EpochAbandoned,
     Failed,
     FlushSinks,
@@ -120,6 +122,8 @@ class WorkerRuntime:
                 self._bases.add_generation(attempt.number, attempt.plan.assignment, attempt.plan.addresses)
             case ShiftDecision():
                 attempt.apply_decision(message)
+            case DownloadCopies():
+                download_copies(self._environment, message)
             case PollSources():
                 self._environment.emit(SourcesPolled(attempt.number, message.poll_number, attempt.poll_sources()))
                 self._expect_report(message.spacing_s)

@@ -14,7 +14,26 @@ from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.in_band_state import InBandState
 from streamscale.engine.worker.plan import WorkerPlan
 from streamscale.engine.worker.tasks import AcceptTransfersTask, Epoch, SendTransfersTask, TaskQueue
-from streamscale.protocol.worker import LoanDownloads
+from streamscale.protocol.worker import CopiesDownloaded, DownloadCopies, LoanDownloads
+
+
+def download_copies(environment: WorkerEnvironment, command: DownloadCopies) -> None:
+    graph, key_groups = environment.graph, np.zeros(environment.graph.key_group_count, bool)
+    key_groups[np.frombuffer(command.key_groups, "<u2")] = True
+    downloads = [
+        store.download_warm_copy(key_groups, command.segments)
+        for index, store in environment.stores.items()
+        if graph.group_names[graph.operators[index].name] == command.group
+    ]
+
+    def report_if_done(_download: object = None) -> None:
+        if all(download.done() for download in downloads):
+            environment.emit(CopiesDownloaded(command.attempt, command.generation, command.group))
+
+    for download in downloads:
+        download.add_done_callback(report_if_done)
+    if not downloads:
+        report_if_done()
 
 
 class Shifter:

@@ -17,11 +17,14 @@ class WorkSampler:
         # By forward group: the fields of WorkSample that follow its identity.
         self._sums: dict[str, list[float]] = {}
 
-    def add_work(self, group: str, busy_s: float, record_count: int, read_wait_s: float) -> None:
-        self._add_values(group, busy_s, record_count, read_wait_s, 0, 0, 0, 0)
+    def add_work(
+        self, group: str, busy_s: float, record_count: int, read_wait_s: float, value_bytes: tuple[int, int]
+    ) -> None:
+        """value_bytes is from StateStore.take_value_bytes."""
+        self._add_values(group, busy_s, record_count, read_wait_s, 0, 0, 0, 0, *value_bytes)
 
     def add_transfers(self, group: str, loan_s: float, loan_count: int, return_s: float, return_count: int) -> None:
-        self._add_values(group, 0, 0, 0, loan_s, loan_count, return_s, return_count)
+        self._add_values(group, 0, 0, 0, loan_s, loan_count, return_s, return_count, 0, 0)
 
     def take_samples(self, epoch: int) -> bytes:
         sums, self._sums = self._sums, {}

@@ -31,6 +31,8 @@ _MIN_KEPT_FRACTION = 0.2
 _MAX_PARTNER_COUNT = 4  # of one worker in one shift
 # In load. A former borrower has a connection to the lender, and many of its values.
 _FORMER_BORROWER_BONUS = 0.15
+_WARM_BORROWER_BONUS = 1.0
+_MAX_COPY_BYTES = 128 << 20  # in one download, so that relief follows within about 2 s
 
 
 class GroupLoans:
@@ -39,6 +41,8 @@ class GroupLoans:
     def __init__(self, owners: Holders, worker_count: int) -> None:
         self.owners = self.holders = owners
         self.last_borrowers = owners.copy()
+        self.warm_until_s = np.full(len(owners), -np.inf)  # the last borrower has downloaded its values
+        self.download_counts = np.zeros(worker_count, np.int64)  # the unfinished ones by or for each worker
         self.lent_at_s = np.zeros(len(owners))
         self.moved_epochs = np.zeros(len(owners), np.int64)  # the latest that began with a move of each key group
         self.worker_count = worker_count
@@ -66,6 +70,12 @@ class GroupLoans:
         borrowers = workers[previous.last_borrowers]
         has_copy = (previous.last_borrowers != previous.owners) & (borrowers != NO_WORKER)
         np.copyto(self.last_borrowers, borrowers, where=has_copy & (self.holders == self.owners))
+        np.copyto(self.warm_until_s, previous.warm_until_s, where=has_copy & (self.last_borrowers == borrowers))
+
+    def record_borrowers(self) -> None:
+        lent = self.lent_key_groups
+        self.warm_until_s[lent[self.last_borrowers[lent] != self.holders[lent]]] = -np.inf
+        self.last_borrowers[lent] = self.holders[lent]
 
     def get_own_key_groups(self, worker: int) -> NDArray[np.int64]:
         return self._order[self._bounds[worker] : self._bounds[worker + 1]]
@@ -84,6 +94,7 @@ class WorkerLimits:
     worst_loads: Floats  # by the higher of its recent and its lasting cost, which decides what it can take
     transfer_budgets_s: Floats  # for this shift
     free_bytes: Floats  # for borrowed state
+    serving_rates: Floats  # the further bytes per second that it may send to borrowers
 
 
 class GroupCosts(NamedTuple):
@@ -91,6 +102,15 @@ class GroupCosts(NamedTuple):
     worst_loads: Floats
     loan_s: float  # for one key group
     return_s: float
+    read_rate: float = 0.0  # bytes of values per second, in all workers
+
+
+class CopyRequest(NamedTuple):
+    """A loan that must wait for a download, because the lender could not serve its values."""
+
+    lender: int
+    borrower: int
+    key_groups: NDArray[np.int64]
 
 
 def compute_level(loans: GroupLoans, group_loads: Floats, worker_loads: Floats, is_used: NDArray[np.bool_]) -> float:
@@ -120,7 +140,9 @@ def _interleave_lenders(key_groups: NDArray[np.int64], owners: Holders) -> NDArr
 class GroupBalancer:
     """One shift of one group. A key group moves at most once, and only from or to its owner."""
 
-    def __init__(self, loans: GroupLoans, costs: GroupCosts, limits: WorkerLimits) -> None:
+    def __init__(self, loans: GroupLoans, costs: GroupCosts, limits: WorkerLimits, now_s: float) -> None:
+        self.copy_requests: list[CopyRequest] = []
+        self._is_warm = loans.warm_until_s > now_s
         self._loans = loans
         self._costs = costs
         self._limits = limits
@@ -152,8 +174,11 @@ class GroupBalancer:
         for owner in np.unique(loans.owners[borrowed]).tolist():
             candidates = borrowed[loans.owners[borrowed] == owner]
             excess -= self._move_key_groups(worker, owner, candidates, min(excess, self._get_room(owner)))
-        scores = limits.worst_loads.copy()
-        scores[np.unique(loans.last_borrowers[loans.get_own_key_groups(worker)])] -= _FORMER_BORROWER_BONUS
+        scores, own = limits.worst_loads.copy(), loans.get_own_key_groups(worker)
+        scores[np.unique(loans.last_borrowers[own])] -= _FORMER_BORROWER_BONUS
+        scores[np.unique(loans.last_borrowers[own[self._is_warm[own] & (loans.holders[own] == worker)]])] -= (
+            _WARM_BORROWER_BONUS
+        )
         (borrowers,) = (
             (limits.transfer_budgets_s > 0) & ~loans.is_empty & (limits.worst_loads < self._max_load - _MIN_EXCESS / 2)
         ).nonzero()
@@ -193,8 +218,38 @@ class GroupBalancer:
         last_borrowers = loans.last_borrowers[candidates]
         ranks = np.where(last_borrowers == borrower, 0, np.where(last_borrowers == lender, 1, 2))
         ranks[loans.next_owners[candidates] != lender] = 3
-        order = np.lexsort([(loans.state_bytes[candidates] + 1) / loans.fractions[candidates], ranks])
-        return self._move_key_groups(lender, borrower, candidates[order], min(max_fraction, spare_fraction))
+        is_cold = ~self._is_warm[candidates] | (last_borrowers != borrower)
+        order = np.lexsort([(loans.state_bytes[candidates] + 1) / loans.fractions[candidates], is_cold, ranks])
+        candidates, is_cold, max_fraction = candidates[order], is_cold[order], min(max_fraction, spare_fraction)
+        rates = (
+            self._costs.read_rate
+            * loans.fractions[candidates]
+            * is_cold
+            * (loans.fractions[candidates] <= max_fraction)
+        )
+        is_served = (rates == 0) | (rates.cumsum() <= self._limits.serving_rates[lender])
+        fraction = self._move_key_groups(lender, borrower, candidates[is_served], max_fraction)
+        self._limits.serving_rates[lender] -= rates[self._holders[candidates] == borrower].sum()
+        return fraction + self._request_copies(lender, borrower, candidates[~is_served], max_fraction - fraction)
+
+    def _request_copies(self, lender: int, borrower: int, candidates: NDArray[np.int64], max_fraction: float) -> float:
+        """Choose the first candidates that fit, and return their fraction of the group's records."""
+        loans, limits, requests = self._loans, self._limits, self.copy_requests
+        if not len(candidates) or loans.download_counts[[lender, borrower]].any():
+            return 0.0
+        for request in requests:
+            if request.borrower == borrower:
+                return 0.0
+            if request.lender == lender:
+                candidates = np.setdiff1d(candidates, request.key_groups, assume_unique=True)
+        # A value that a loan reads is on the disk twice.
+        max_bytes = min(max(_MAX_COPY_BYTES, loans.state_bytes[candidates[:1]].sum()), limits.free_bytes[borrower] / 2)
+        is_chosen = loans.fractions[candidates].cumsum() <= max_fraction
+        if not len(chosen := candidates[is_chosen & (loans.state_bytes[candidates].cumsum() <= max_bytes)]):
+            return 0.0
+        requests.append(CopyRequest(lender, borrower, chosen))
+        limits.free_bytes[borrower] -= loans.state_bytes[chosen].sum()
+        return float(loans.fractions[chosen].sum())
 
     def _recall_loans(self, owner: int) -> None:
         """End the owner's loans if it has room for all of them, or else as many as bring it up to the level."""

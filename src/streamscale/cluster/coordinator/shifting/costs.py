@@ -54,7 +54,8 @@ class WorkerCosts:
         self._busy_s, self._record_counts = np.zeros((2, len(_HORIZONS_S), len(self.member_slots)))
         self._square_sums = np.zeros(len(self.member_slots))  # lasting: of each sample's cost, weighted by its records
         self._group_counts = np.zeros((len(_HORIZONS_S), len(members)))  # with those of earlier generations
-        self._member_transfer_s, self._read_wait_s = np.zeros((2, len(self.member_slots)))
+        self._member_transfer_s, self._read_wait_s, self._served_bytes = np.zeros((3, len(self.member_slots)))
+        self._group_read_bytes = np.zeros(len(members))  # lasting, like _group_counts
         # Decayed sums by group, with a row for loans and one for returns.
         self._transfer_s, self._transfer_counts = np.zeros((2, 2, len(members)))
 
@@ -65,8 +66,10 @@ class WorkerCosts:
         self._busy_s[:, indexes] = previous._busy_s[:, previous_indexes]
         self._record_counts[:, indexes] = previous._record_counts[:, previous_indexes]
         self._square_sums[indexes] = previous._square_sums[previous_indexes]
+        self._served_bytes[indexes] = previous._served_bytes[previous_indexes]
         if self._groups == previous._groups:
             self._observed_s, self._group_counts = previous._observed_s, previous._group_counts
+            self._group_read_bytes = previous._group_read_bytes
             self._transfer_s, self._transfer_counts = previous._transfer_s, previous._transfer_counts
             self._updated_at_s, self._unread_samples = previous._updated_at_s, previous._unread_samples
             members = np.array([self._member_indexes.get(key, -1) for key in previous._member_indexes])
@@ -94,6 +97,9 @@ class WorkerCosts:
         self._group_counts = self._group_counts * decays + np.bincount(
             samples["group_index"], counts, len(self._groups)
         )
+        self._group_read_bytes = self._group_read_bytes * decays[_LASTING] + np.bincount(
+            samples["group_index"], samples["read_bytes"], len(self._groups)
+        )
         members = np.full(len(samples), -1)
         for generation, (bounds, indexes) in self._generations.items():
             selected = samples[is_selected := samples["generation"] == generation]
@@ -112,6 +118,7 @@ class WorkerCosts:
             squares * (samples["record_count"] > 0)
         )
         self._read_wait_s = self._read_wait_s * decays[_RECENT] + sum_by_member(samples["read_wait_s"])
+        self._served_bytes = self._served_bytes * decays[_RECENT] + sum_by_member(samples["served_bytes"])
         self._member_transfer_s *= decays[_RECENT]
         self._member_transfer_s += sum_by_member(samples["loan_s"] + samples["return_s"])
         for sums, names in (
@@ -134,6 +141,19 @@ class WorkerCosts:
         """Return, by slot, the recent fraction of its time in which it had input, but lacked borrowed values."""
         fractions: Floats = np.bincount(self.member_slots, self._read_wait_s) / _HORIZONS_S[_RECENT, 0]
         return fractions
+
+    def get_read_rate(self, group_index: int) -> float:
+        """Return the bytes of values that all of the group's workers read per second."""
+        return float(self._group_read_bytes[group_index] / self._observed_s[_LASTING, 0])
+
+    def get_serving_rates(self) -> Floats:
+        """Return, by slot, the bytes per second that it has recently sent to borrowers, or is expected to."""
+        rates: Floats = np.bincount(self.member_slots, self._served_bytes) / _HORIZONS_S[_RECENT, 0]
+        return rates
+
+    def expect_serving_rates(self, group_index: int, added_rates: Floats) -> None:
+        """New loans count at once, and their measurements then replace the expectation."""
+        self._served_bytes[self.get_members(group_index)] += added_rates * _HORIZONS_S[_RECENT, 0]
 
     def estimate_transfer_s(self, group_index: int, is_return: bool, default_s: float) -> float:
         """Return the time of both workers for one key group. default_s counts as the time of one more."""

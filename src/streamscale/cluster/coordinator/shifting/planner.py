@@ -22,6 +22,7 @@ from streamscale.cluster.coordinator.shifting.balance import (
 from streamscale.cluster.coordinator.shifting.costs import Floats, WorkerCosts
 from streamscale.cluster.coordinator.shifting.deferral import ShiftDeferral
 from streamscale.cluster.coordinator.shifting.history import ShiftHistory
+from streamscale.cluster.coordinator.shifting.warming import CopyDownloads
 from streamscale.cluster.coordinator.workers import Recipients
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.shifts import (
@@ -48,6 +49,9 @@ _FREE_DISK_FRACTION = 0.5
 # A borrower without a queue waits one round trip for each epoch's values. One that waits for this fraction of its time
 # is limited by their bytes, and borrows no more.
 _MAX_READ_WAIT_FRACTION = 0.5
+# The values that a slow node can send to its borrowers while it runs its own tasks. Its workers have equal parts of
+# this, and some use none. See journal/warm-copies.md.
+_MAX_SERVED_BYTES_PER_S = 60e6
 # A return carries all changes since its loan. So old loans end, a few at a time.
 _MAX_LOAN_S = 600.0
 _EXPIRED_FRACTION_PER_SHIFT = 0.02
@@ -203,6 +207,7 @@ class ShiftPlanner:
             group: GroupLoans(get_owning_workers(assignment, group), len(set(slots)))
             for group, slots in assignment.placement.items()
         }
+        self.copy_downloads = CopyDownloads(self._context, assignment, self._loans)
         self._updated_at_s = now_s - _MIN_UPDATE_INTERVAL_S
         self._has_estimates = self._has_current_fractions = False
         self._context.shift_history = ShiftHistory(self._context.attempt, assignment, self._costs, self._loans)
@@ -223,7 +228,9 @@ class ShiftPlanner:
             f"the median load is {np.median(loads):.2f}, and the highest {loads.max():.2f} on node "
             f"{costs.slots[int(loads.argmax())].node_id}; "
             f"transfers take up to {costs.get_transfer_fractions().max():.1%}, and waits for values "
-            f"{waits.mean():.1%} on average and up to {waits.max():.0%}"
+            f"{waits.mean():.1%} on average and up to {waits.max():.0%}; lenders send up to "
+            f"{costs.get_serving_rates().max() / 1e6:.1f} MB/s each, and borrowers have downloaded "
+            f"{self.copy_downloads.ordered_bytes / 1e6:.0f} MB"
         )
         self._unlogged_move_count, self._log_due_s = 0, now_s + _LOG_INTERVAL_S
 
@@ -273,7 +280,11 @@ class ShiftPlanner:
         budgets_s = _TRANSFER_BUDGET_S * (costs.get_transfer_fractions() < _MAX_TRANSFER_FRACTION)
         # A wait for reads ends as the values arrive, so it delays further loans, but is no reason to undo one.
         free_bytes = self._get_free_bytes() * (costs.get_read_wait_fractions() < _MAX_READ_WAIT_FRACTION)
-        by_slot = np.stack([self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads), budgets_s, free_bytes])
+        serving_rates = (
+            _MAX_SERVED_BYTES_PER_S / np.bincount(costs.slot_nodes)[costs.slot_nodes] - costs.get_serving_rates()
+        )
+        slot_loads = self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads)
+        by_slot = np.stack([*slot_loads, budgets_s, free_bytes, serving_rates])
         for index, (group, loans) in enumerate(self._loans.items()):
             if group not in groups:
                 continue
@@ -281,11 +292,19 @@ class ShiftPlanner:
             limits = by_slot[:, costs.member_slots[members]].copy(order="C")
             default_s = float(loans.state_bytes.mean()) / _DEFAULT_TRANSFER_BYTES_PER_S
             transfers_s = [costs.estimate_transfer_s(index, is_return, default_s) for is_return in (False, True)]
-            group_costs = GroupCosts(recent_loads[members], worst_loads[members], *transfers_s)
+            group_costs = GroupCosts(
+                recent_loads[members], worst_loads[members], transfers_s[0], transfers_s[1], costs.get_read_rate(index)
+            )
             worker_limits = WorkerLimits(*limits)
             if self.rescale:
                 worker_limits.free_bytes = self.rescale.limit_borrowers(group, worker_limits.free_bytes)
-            holders = GroupBalancer(loans, group_costs, worker_limits).plan_holders()
+            previous_rates = worker_limits.serving_rates.copy()
+            balancer = GroupBalancer(loans, group_costs, worker_limits, self._updated_at_s)
+            holders = balancer.plan_holders()
+            costs.expect_serving_rates(index, previous_rates - worker_limits.serving_rates)
+            if balancer.copy_requests and not self._context.download_pacer.is_congested:
+                self.copy_downloads.start_downloads(group, balancer.copy_requests)
+                self._shifted_at_s = self._updated_at_s
             by_slot[:, costs.member_slots[members]] = limits
             expired = loans.lent_key_groups[loans.lent_at_s[loans.lent_key_groups] < self._updated_at_s - _MAX_LOAN_S]
             expired = expired[: math.ceil(len(expired) * _EXPIRED_FRACTION_PER_SHIFT)]
@@ -318,7 +337,7 @@ class ShiftPlanner:
                 moved = np.frombuffer(moves.key_groups, "<u2")
                 loans.lent_at_s[moved], loans.moved_epochs[moved] = self._updated_at_s, epoch
                 loans.update_shares()
-                loans.last_borrowers[loans.lent_key_groups] = holders[loans.lent_key_groups]
+                loans.record_borrowers()
         if not self._source_groups.isdisjoint(shift):
             self.last_source_epoch = max(epoch, self.last_source_epoch)
         return shift
