@@ -1,4 +1,4 @@
-"""Has borrowers download values from the checkpoint store that their lender cannot serve. See journal/warm-copies.md."""
+"""Has borrowers download the stored values that their lender cannot serve. See journal/warm-copies.md."""
 
 from collections.abc import Mapping
 
