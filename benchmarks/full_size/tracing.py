@@ -80,6 +80,8 @@ def trace_task(process_task):
         task_s, cpu_s = time.time() - start_s, time.thread_time() - start_cpu_s
         totals["task_s"] += task_s
         totals["task_cpu_s"] += cpu_s
+        if type(task).__name__ == "ProcessOwnTask":  # The epoch's path goes through the wait that follows it.
+            return
         arrival_s = worker.arrival_times_s.pop((command.attempt, command.epoch, index), start_s)
         if index not in worker.started_operators:
             worker.started_operators.add(index)

@@ -77,8 +77,10 @@ def plan_fill(loans, added_cost=2.1, is_measured=True, free_bytes=math.inf):
     """Return the loans to the third worker. A cost is a worker's load if it had all records."""
     costs = np.array([1.3, 1.3, added_cost])
     worst_costs = costs * [1, 1, 1 if is_measured else UNMEASURED_COST_FACTOR]
-    limits = WorkerLimits(costs * loans.shares, worst_costs * loans.shares, np.ones(3), np.array([0, 0, free_bytes]))
-    holders = GroupBalancer(loans, GroupCosts(costs, worst_costs, 0.0, 0.0), limits).plan_holders()
+    limits = WorkerLimits(
+        costs * loans.shares, worst_costs * loans.shares, np.ones(3), np.array([0, 0, free_bytes]), np.zeros(3)
+    )
+    holders = GroupBalancer(loans, GroupCosts(costs, worst_costs, 0.0, 0.0), limits, 0.0).plan_holders()
     return dict.fromkeys(np.flatnonzero((holders == 2) & (loans.holders != 2)).tolist(), 2)
 
 

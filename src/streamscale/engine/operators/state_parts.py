@@ -13,13 +13,15 @@ from streamscale.records.grouping import group_identities
 from streamscale.records.ordering import OrderedBatch
 
 
-def split_by_ownership(records: OrderedBatch, operator_index: int, own_key_groups: KeyGroupMask) -> list[OrderedBatch]:
-    """Return the records of own_key_groups first. The values of the others arrive while those are processed."""
+def split_by_ownership(
+    records: OrderedBatch, operator_index: int, own_key_groups: KeyGroupMask
+) -> tuple[OrderedBatch | None, OrderedBatch | None]:
+    """Return the records of own_key_groups, and the others, whose state arrives while those are processed."""
     is_own = own_key_groups.take(get_key_groups(hash_keys(records.batch.keys)[0], len(own_key_groups)))
     if is_own.all() or not is_own.any():
-        return [records]
-    parts = (records.batch.take(np.flatnonzero(is_selected)) for is_selected in (is_own, ~is_own))
-    return [records.order_output(part, operator_index) for part in parts]
+        return (records, None) if is_own.any() else (None, records)
+    own, other = (records.batch.take(np.flatnonzero(is_selected)) for is_selected in (is_own, ~is_own))
+    return records.order_output(own, operator_index), records.order_output(other, operator_index)
 
 
 def split_by_state_size(

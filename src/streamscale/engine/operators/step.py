@@ -66,6 +66,12 @@ class OperatorStep:
     large_value_s: float = 0.0  # see OperatorMetrics.large_value_busy_s
     progress_due_s: float = field(default_factory=lambda: time.monotonic() + _PROGRESS_INTERVAL_S)
 
+    def add_results(self, earlier: "OperatorStep") -> None:
+        """earlier has processed other keys of the same epoch."""
+        self.dead_letters += earlier.dead_letters
+        self.window_record_count += earlier.window_record_count
+        self.late_count += earlier.late_count
+
     def track_progress(self, values: Iterable[Value]) -> Iterator[tuple[int, Value]]:
         """Enumerate values in a loop that calls a user function, so that a long batch is not taken for a hang."""
         get_time_s = time.monotonic

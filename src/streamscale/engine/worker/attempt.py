@@ -34,6 +34,7 @@ from streamscale.engine.worker.tasks import (
     CutTask,
     Epoch,
     FinishCallsTask,
+    ProcessOwnTask,
     ProcessTask,
     ProposeCutTask,
     SendHandoverTask,
@@ -340,7 +341,7 @@ class Attempt:
         due_s = min(due_s, self.flusher.poll_flushes())
         return 0.0 if has_more else due_s
 
-    def _process_task(self, task: ProcessTask | CutTask | FinishCallsTask, start_s: float) -> None:
+    def _process_task(self, task: ProcessTask | ProcessOwnTask | CutTask | FinishCallsTask, start_s: float) -> None:
         epoch = task.epoch
         plan = epoch.plan.operators[task.operator_index]
         # Loading the initial state is not a cost of processing records.
@@ -362,6 +363,9 @@ class Attempt:
             else:
                 self._executor.confirm_cut(task)
             epoch.add_work(self._timer.finish_task() if is_measured else 0.0, plan.origin_shares)
+        elif isinstance(task, ProcessOwnTask):
+            self._executor.process_own_records(task)
+            epoch.add_work(self._timer.finish_task(), plan.origin_shares)
         else:
             step = self._executor.process_task(task)
             work_s = self._timer.finish_task() if is_measured else 0.0

@@ -42,6 +42,8 @@ from streamscale.engine.worker.tasks import (
     ConfirmCutTask,
     Epoch,
     FinishCallsTask,
+    Inbox,
+    ProcessOwnTask,
     ProcessTask,
     ProposeCutTask,
     SendHandoverTask,
@@ -143,6 +145,17 @@ class Executor:
                 messages = edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content)
                 self._send_messages(messages, task.epoch)
 
+    def process_own_records(self, task: ProcessOwnTask) -> None:
+        epoch, index = task.epoch, task.operator_index
+        operator, step = self._environment.job.vertices[index].implementation, self._create_step(index, epoch)
+        assert isinstance(operator, StatefulOperator)
+        inbox = self._tasks.inboxes[epoch.command.epoch, index]
+        records = self._read_input(inbox, epoch, index)
+        own, other = split_by_ownership(records, index, task.key_groups) if records else (None, None)
+        output = self._call_operator(operator, own, ProcessTask(index, epoch), step)
+        inbox.chunks, inbox.local_batches, inbox.uncopied_count = [], [other] if other else [], 0
+        inbox.own_result = _detach_output(operator, output), step
+
     def process_task(self, task: ProcessTask) -> OperatorStep:
         epoch, index = task.epoch, task.operator_index
         plan, counters = epoch.plan.operators[index], epoch.meter.counters[index]
@@ -156,13 +169,9 @@ class Executor:
             )
         inbox = self._tasks.inboxes[epoch.command.epoch, index]
         records = None if index in self._readers else self._take_input(task)
-        step.marks_results, step.processing_time_ms = plan.marks_results, epoch.command.coordinator_time_ms
         counters.epoch_count += 1
-        step.expected_call_count = len(records or ())
-        get_busy_s = time.monotonic if isinstance(operator, AsyncMapOperator) else self._timer.measure_busy_s
-        if (guard := self._create_guard(epoch, step, get_busy_s)) and records:
-            guard.set_records(records)
         if isinstance(operator, AsyncMapOperator):
+            self._create_guard(epoch, step, time.monotonic, records)
             calls = operator.start_calls(records, step, len(plan.subtask_indexes)) if records else None
             if calls:
                 calls.future.add_done_callback(lambda _: self._environment.wake())
@@ -171,12 +180,12 @@ class Executor:
         if inbox.chain_result:
             output, step.dead_letters = inbox.chain_result[0], inbox.chain_result[1].dead_letters
         elif isinstance(operator, Operator):
-            token = fan_out_check.set(partial(guard.check_fan_out, step) if guard else None)
-            try:
-                output = self._run_operator(operator, records, task, step)
-            finally:
-                fan_out_check.reset(token)
+            output = self._call_operator(operator, records, task, step)
+            if inbox.own_result:
+                output = concatenate_ordered([inbox.own_result[0], output])
+                step.add_results(inbox.own_result[1])
         else:
+            self._create_guard(epoch, step, self._timer.measure_busy_s)
             output = read_source(self._readers[index], epoch, step, self._prepare_cut(task))
             self._send_steps(epoch, index)
         del records, inbox  # See are_exclusive.
@@ -245,13 +254,31 @@ class Executor:
         watermark = epoch.command.watermarks.get(epoch.plan.operators[index].watermark_name, EpochWatermark())
         operators, edges = self._environment.graph.operators, epoch.plan.operators[index].outputs
         feeds_sink = any(operators[edge.operator_index].kind == "sink" for edge in edges)
-        return OperatorStep(index, watermark, self._locate_record, self._report_progress, feeds_sink=feeds_sink)
+        step = OperatorStep(index, watermark, self._locate_record, self._report_progress, feeds_sink=feeds_sink)
+        step.marks_results = epoch.plan.operators[index].marks_results
+        step.processing_time_ms = epoch.command.coordinator_time_ms
+        return step
 
-    def _create_guard(self, epoch: Epoch, step: OperatorStep, get_busy_s: Callable[[], float]) -> EpochGuard | None:
+    def _call_operator(
+        self, operator: Operator, records: OrderedBatch | None, task: ProcessTask, step: OperatorStep
+    ) -> OrderedBatch | None:
+        guard = self._create_guard(task.epoch, step, self._timer.measure_busy_s, records)
+        token = fan_out_check.set(partial(guard.check_fan_out, step) if guard else None)
+        try:
+            return self._run_operator(operator, records, task, step)
+        finally:
+            fan_out_check.reset(token)
+
+    def _create_guard(
+        self, epoch: Epoch, step: OperatorStep, get_busy_s: Callable[[], float], records: OrderedBatch | None = None
+    ) -> EpochGuard | None:
+        step.expected_call_count = len(records or ())
         if not epoch.command.max_work_s:
             return None
         guard = EpochGuard(epoch, self._tasks, self._environment.memory_budget, get_busy_s)
         step.check_budget = guard.check_budget
+        if records:
+            guard.set_records(records)
         return guard
 
     def _run_chain(self, encoded: OrderedBatch, epoch: Epoch, source_step: OperatorStep) -> None:
@@ -300,8 +327,13 @@ class Executor:
                 self._send_messages(messages, epoch)
 
     def _take_input(self, task: ProcessTask) -> OrderedBatch | None:
-        epoch, index, graph = task.epoch, task.operator_index, self._environment.graph
-        plan, inbox = epoch.plan.operators[index], self._tasks.inboxes.pop((epoch.command.epoch, index))
+        inbox = self._tasks.inboxes.pop((task.epoch.command.epoch, task.operator_index))
+        if inbox.own_result:
+            return concatenate_ordered(inbox.local_batches)
+        return self._read_input(inbox, task.epoch, task.operator_index)
+
+    def _read_input(self, inbox: Inbox, epoch: Epoch, index: int) -> OrderedBatch | None:
+        plan, graph = epoch.plan.operators[index], self._environment.graph
         records = concatenate_ordered([*inbox.local_batches, *decode_chunks(inbox.chunks)])
         if records and plan.is_routed_by_key:
             epoch.meter.count_keys(plan.group, records.batch.keys, epoch.unreported_counts)
@@ -349,12 +381,15 @@ class Executor:
     def _process_in_parts(
         self, operator: StatefulOperator, records: OrderedBatch, task: ProcessTask, step: OperatorStep
     ) -> OrderedBatch | None:
-        index, epoch, outputs = step.operator_index, task.epoch, []
+        index, epoch, outputs = step.operator_index, task.epoch, list[OrderedBatch | None]()
         own_key_groups = epoch.plan.operators[index].assigned
-        batches = split_by_ownership(records, index, own_key_groups) if task.lacks_borrowed_values else [records]
+        batches = split_by_ownership(records, index, own_key_groups) if task.lacks_borrowed_values else (records, None)
         max_bytes = self._environment.memory_budget.state_part_bytes
         operator.max_written_bytes = 0
-        for part in (part for each in batches for part in split_by_state_size(operator, each, index, max_bytes)):
+        for part in (
+            part for each in batches if each for part in split_by_state_size(operator, each, index, max_bytes)
+        ):
+            outputs[-1:] = [_detach_output(operator, output) for output in outputs[-1:]]
             outputs.append(operator.process_records(part, step))
             step.loop_start_count += len(part)
         if operator.max_written_bytes:
@@ -424,3 +459,10 @@ class Executor:
         )
         self._uploader.add_output(epoch.done, info, content)
         self._publisher.add_part(OutputRef(info, content))
+
+
+def _detach_output(operator: Operator, output: OrderedBatch | None) -> OrderedBatch | None:
+    """A batch function may reuse the arrays that it has returned in its next call."""
+    if output and operator.has_batch_function:
+        return OrderedBatch(copy_result_batch(output.batch), output.positions, output.paths)
+    return output

@@ -8,6 +8,7 @@ import numpy as np
 
 from streamscale.engine.exchange.messages import Transfer
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
+from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.operators.timed import TimedOperator
 from streamscale.engine.sources.operator import SourceReader
 from streamscale.engine.worker.environment import WorkerEnvironment
@@ -117,7 +118,11 @@ class Shifter:
             if moved := new_plan.split_by_owner(old.group, old.owned & ~new.owned):
                 yield SendTransfersTask(index, epoch, old.group, moved, old.assigned)
             if senders := old_plan.split_by_owner(old.group, new.owned & ~old.owned):
-                yield AcceptTransfersTask(index, epoch, old.group, len(senders))
+                # The transfer's in-band watermark applies to all records of the epoch.
+                may_start = isinstance(vertex.implementation, StatefulOperator) and not new_plan.is_in_band(index)
+                kept = old.assigned & old.owned & new.owned if may_start else None
+                has_timers = isinstance(vertex.implementation, TimedOperator)
+                yield AcceptTransfersTask(index, epoch, old.group, len(senders), kept, has_timers)
 
     def _record_times(
         self,

@@ -5,6 +5,7 @@ from collections import defaultdict, deque
 from collections.abc import Container
 from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
+from itertools import islice
 from typing import Any
 
 from streamscale.api.connectors import DeadLetter
@@ -68,6 +69,8 @@ class Inbox:
     handover_watermark: Watermark = field(default_factory=Watermark)
     transfers: list[Transfer] = field(default_factory=list)
     value_reads: list[Future[Any]] | None = None  # see lookahead.py
+    # The output and the step of a ProcessOwnTask. It leaves the other records in local_batches.
+    own_result: tuple[OrderedBatch | None, OperatorStep] | None = None
     cut: CombinedCut | None = None  # of a source; the messages are then its confirmations
 
 
@@ -76,6 +79,15 @@ class ProcessTask:
     operator_index: int
     epoch: Epoch
     lacks_borrowed_values: bool = False  # when it starts
+
+
+@dataclass(slots=True)
+class ProcessOwnTask:
+    """The part of a ProcessTask that needs no transfer. It runs while a slow sender delays the AcceptTransfersTask."""
+
+    operator_index: int
+    epoch: Epoch
+    key_groups: KeyGroupMask
 
 
 @dataclass(slots=True)
@@ -150,6 +162,8 @@ class AcceptTransfersTask:
     epoch: Epoch
     group: str
     sender_count: int
+    kept_key_groups: KeyGroupMask | None = None  # see ProcessOwnTask; None if the operator must wait
+    has_timers: bool = False  # They fire between the records of two epochs, so only one epoch can start early.
 
 
 CutTask = ProposeCutTask | ConfirmCutTask
@@ -225,7 +239,7 @@ class TaskQueue:
 
     def pop_ready(
         self, now_s: float, blocked_indexes: Container[int], borrowing_indexes: Container[int]
-    ) -> Task | None:
+    ) -> Task | ProcessOwnTask | None:
         """See list_blocked_operators. An operator that may have to wait for a lender runs only if no other can."""
         for call_queue in self._call_queues.values():
             if call_queue and (call_queue[0].calls is None or call_queue[0].calls.future.done()):
@@ -236,13 +250,27 @@ class TaskQueue:
             if queue and index not in blocked_indexes and self._is_ready(queue[0], now_s)
         ]
         if not ready:
-            return None
+            queues = (queue for index, queue in self._queues.items() if queue and index not in blocked_indexes)
+            return next(filter(None, map(self._find_own_task, queues)), None)
         first = min(
             [task for task in ready if task.operator_index not in borrowing_indexes] or ready, key=_get_priority
         )
         if isinstance(first, ProcessTask):
             first.lacks_borrowed_values = first.operator_index in borrowing_indexes
         return self._queues[first.operator_index].popleft()
+
+    def _find_own_task(self, queue: deque[Task]) -> ProcessOwnTask | None:
+        """The next checkpoint must not contain the changes of later epochs."""
+        if not isinstance(accept := queue[0], AcceptTransfersTask) or accept.kept_key_groups is None:
+            return None
+        for task in islice(queue, 1, None):
+            if not (isinstance(task, ProcessTask) and self._is_ready(task, 0.0)):
+                break
+            if self.inboxes[task.epoch.command.epoch, task.operator_index].own_result is None:
+                return ProcessOwnTask(task.operator_index, task.epoch, accept.kept_key_groups)
+            if task.epoch.command.is_checkpoint or accept.has_timers:
+                break
+        return None
 
     def _is_ready(self, task: Task, now_s: float) -> bool:
         if isinstance(task, SendHandoverTask | SendTransfersTask):

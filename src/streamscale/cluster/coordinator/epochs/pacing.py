@@ -104,7 +104,7 @@ _NARROW = _Parameters(
 _SINGLE_SHUFFLE = _NARROW._replace(backlog_epochs_per_stage=3.0)
 # See journal/wide-pacing.md.
 _WIDE = _Parameters(
-    window_epochs_per_stage=1.25,
+    window_epochs_per_stage=2.25,
     backlog_epochs_per_stage=3.0,
     min_work_factor=1.25,
     overload_length_s=0.0,
