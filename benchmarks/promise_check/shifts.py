@@ -7,6 +7,7 @@ checkpoint.
 import os
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -23,6 +24,7 @@ UNDISTURBED_JOBS = ("autoscaled", "relay")
 RANDOM_PLAN_PROBABILITY = 0.9
 # Of each key group in one shift. Each shift draws one of each, so that some loans are long and some are repeated.
 LOAN_PROBABILITIES, RETURN_PROBABILITIES = (0, 0.02, 0.1, 0.3), (0, 0, 0.1, 0.5, 1)
+DOWNLOAD_PROBABILITY = 0.1  # that a worker downloads a warm copy of another one's key groups
 FILL_PROBABILITY = 0.6  # that an added subtask borrows a key group that it will own
 FILLED_PROBABILITY = 0.25  # that a shift is its last with such loans
 
@@ -38,6 +40,16 @@ def draw_holders(loans, generator):
     return np.select([fills, starts_loan, ends_loan], [loans.next_owners, borrowers, loans.owners], loans.holders)
 
 
+def start_random_download(planner, group, generator):
+    loans = planner._loans[group]
+    lender, borrower = generator.choice(loans.worker_count, 2, replace=False).tolist()
+    key_groups = loans.get_own_key_groups(lender)
+    if generator.random() < DOWNLOAD_PROBABILITY and len(key_groups) and not loans.download_counts.any():
+        planner.copy_downloads.start_downloads(
+            group, [SimpleNamespace(lender=lender, borrower=borrower, key_groups=key_groups)]
+        )
+
+
 def add_random_shifts(shift_groups):
     generator = np.random.default_rng()
 
@@ -47,6 +59,8 @@ def add_random_shifts(shift_groups):
             targets = {group: draw_holders(planner._loans[group], generator) for group in groups}
             for group in groups if planner.rescale else ():
                 planner.rescale.adjust_holders(group, targets[group])
+            for group in planner._list_stateful_groups().intersection(groups):
+                start_random_download(planner, group, generator)
             shift = planner._apply_holders(epoch, targets)
         else:
             shift = shift_groups(planner, epoch, groups, now_s)

@@ -237,6 +237,9 @@ class StoreCluster:
         self.moved_epochs[borrowers != self.borrowers] = self.epoch
         self.borrowers = borrowers.copy()
 
+    def download_warm_copy(self, worker, key_groups):
+        return self.stores[worker].download_warm_copy(key_groups, self.catalog.select_segments("count", key_groups))
+
     def read_lent_values(self, store, field_name, rows):
         self.remote_value_count += len(rows)
         try:

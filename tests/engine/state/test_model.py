@@ -1,9 +1,12 @@
 """Seeded random histories of checkpoints, failures and rescales, compared with a dictionary."""
 
+from concurrent.futures import wait
+
 import numpy as np
 import pytest
 
 from streamscale.engine.state import loans, patched_values, patches
+from streamscale.engine.state.warm_copies import WarmCopies
 from tests.engine.state.cluster import KEY_GROUP_COUNT, NO_BORROWER, WORKER_COUNT
 
 pytestmark = pytest.mark.slow
@@ -143,6 +146,38 @@ def test_random_history_with_loans_matches_a_dictionary(cluster, monkeypatch):
     options = {"rewrite_fraction": random.choice([0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
     run_history(cluster, (random.choice([30, 200]), options), may_skip_prefetch=random.random() < 0.5)
     assert cluster.remote_value_count > 0
+
+
+@pytest.mark.parametrize("cluster", range(400, 405), indirect=True)
+def test_random_histories_with_warm_copies_match_a_dictionary(cluster, monkeypatch):
+    random, shift_key_groups, read_values, hit_counts = (
+        cluster.random,
+        cluster.shift_key_groups,
+        WarmCopies.read_values,
+        [],
+    )
+
+    def shift_with_downloads(borrowers):
+        """A download may be unfinished at the loan, or fail because its segments are deleted."""
+        worker = random.integers(WORKER_COUNT)
+        download = cluster.download_warm_copy(
+            worker, (cluster.owners != worker) & (random.random(KEY_GROUP_COUNT) < 0.7)
+        )
+        wait([download], None if random.random() < 0.7 else 0)
+        shift_key_groups(borrowers)
+
+    def count_hits(*arguments):
+        indexes, values = read_values(*arguments)
+        hit_counts.append(len(values))
+        return indexes, values
+
+    monkeypatch.setattr(WarmCopies, "read_values", count_hits)
+    if random.random() < 0.4:
+        use_patches(cluster, monkeypatch)
+    cluster.shift_key_groups, cluster.shift_probability, cluster.copying_workers = shift_with_downloads, 0.3, {0}
+    options = {"rewrite_fraction": random.choice([0.1, 0.6]), "delete_fraction": random.choice([0, 0.2])}
+    run_history(cluster, (200, options), may_skip_prefetch=True)
+    assert sum(hit_counts) > 0
 
 
 @pytest.mark.parametrize("cluster", range(300, 306), indirect=True)

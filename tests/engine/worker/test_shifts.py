@@ -10,9 +10,13 @@ import pytest
 from streamscale import Job
 from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from streamscale.engine.exchange import relay
+from streamscale.engine.exchange.messages import Transfer
 from streamscale.engine.state.loading import SegmentLoader
 from streamscale.engine.state.store import StateStore
+from streamscale.engine.worker.executor import Executor
+from streamscale.engine.worker.tasks import TaskQueue
 from streamscale.graph.assignment import Assignment, Slot
+from streamscale.graph.shifts import describe_moves, get_owning_workers
 from streamscale.protocol import worker as protocol
 from tests.engine.worker import test_determinism as base
 from tests.engine.worker.test_determinism import EPOCH_COUNT, get_watermark_ms, run_to_end
@@ -152,7 +156,14 @@ def test_output_with_shifts_equals_that_of_one_worker(start_workers, monkeypatch
         served_counts.append(len(rows))
         return read_lent_values(store, field_name, rows)
 
+    early_operators, process_own_records = set(), Executor.process_own_records
+
+    def record_operator(executor, task):
+        early_operators.add(task.operator_index)
+        process_own_records(executor, task)
+
     monkeypatch.setattr(StateStore, "read_lent_values", count_served_values)
+    monkeypatch.setattr(Executor, "process_own_records", record_operator)
     harness = start_workers(build_job, range(2, 7), seed)
     harness.checkpoint(get_watermark_ms(harness))
     shifts = RandomShifts(harness)
@@ -170,6 +181,7 @@ def test_output_with_shifts_equals_that_of_one_worker(start_workers, monkeypatch
 
     assert run_to_end(harness) == expected
     assert sum(served_counts) > 0
+    assert len(early_operators) > 1
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -214,6 +226,40 @@ def test_output_with_loans_that_continue_through_rollbacks_equals_that_of_one_wo
     assert run_to_end(harness) == expected
     assert not any(isinstance(event, protocol.LoansLost) for event in harness.events)
     assert {"continued values", "continued lists"} <= shifts.counts.keys()
+
+
+def test_borrower_processes_its_own_keys_up_to_the_next_checkpoint_before_the_loan_arrives(start_workers, monkeypatch):
+    expected = run_to_end(start_workers(build_list_job, parallelism=1))
+    harness = start_workers(build_list_job, parallelism=2)
+    harness.checkpoint(get_watermark_ms(harness))
+    owners, loan_epoch = get_owning_workers(harness.assignment, "lists"), harness.epoch + 1
+    holders, own_epochs, process_own_records = owners.copy(), [], Executor.process_own_records
+    holders[np.flatnonzero(owners == 0)[:3]] = 1
+
+    def record_epoch(executor, task):
+        own_epochs.append(task.epoch.command.epoch)
+        process_own_records(executor, task)
+
+    delayed, receive_message = [], TaskQueue.receive_message
+
+    def delay_transfer(tasks, message):
+        delayed.append((tasks, message)) if isinstance(message, Transfer) else receive_message(tasks, message)
+
+    monkeypatch.setattr(Executor, "process_own_records", record_epoch)
+    with monkeypatch.context() as context:
+        context.setattr(TaskQueue, "receive_message", delay_transfer)
+        harness.start_epoch(get_watermark_ms(harness), shift={"lists": describe_moves(owners, holders)})
+        for is_checkpoint in (False, True, False):
+            harness.start_epoch(get_watermark_ms(harness), is_checkpoint)
+        harness.run_until(lambda: delayed and len(own_epochs) >= 3)
+        harness.run_steps(300)
+    assert own_epochs == [loan_epoch, loan_epoch + 1, loan_epoch + 2]
+    for arguments in delayed:
+        receive_message(*arguments)
+    harness.checkpoint(get_watermark_ms(harness))
+    harness.kill_worker(harness.assignment.placement["lists"][1])
+    harness.deploy(harness.assignment)
+    assert run_to_end(harness) == expected
 
 
 def build_list_job():

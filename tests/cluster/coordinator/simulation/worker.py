@@ -42,6 +42,7 @@ class DataPlane:
     """The source, the exchange between workers, the stored segments and the external sink."""
 
     def __init__(self):
+        self.read_bytes = 0.0  # for each key group and epoch
         self.end_offsets = [0, 0]  # by partition, whose name is its position here
         self.cuts = defaultdict(dict)  # (attempt, epoch) -> partition index -> (events, next offset)
         self.handovers = {}  # (attempt, epoch, key group) -> changes
@@ -92,6 +93,8 @@ class ModelWorker:
                 shift = start.shift | command.shift
                 self._deferred[command.epoch] = msgspec.structs.replace(start, deferred_groups=groups, shift=shift)
                 self._start_decided_epochs()
+            case protocol.DownloadCopies():
+                self._emit(protocol.CopiesDownloaded(self.attempt, command.generation, command.group))
             case protocol.PollSources():
                 self._emit(protocol.SourcesPolled(self.attempt, command.poll_number, self._has_new_input()))
             case protocol.Commit():
@@ -372,7 +375,9 @@ class ModelWorker:
             if self._slot in slots:
                 count = partition_count if group == "events" else key_group_count
                 identity = start.generation, group_index, index_workers(slots)[self._slot], start.epoch
-                yield encode_sample(WorkSample(*identity, count * work_s, count, 0, 0, 0, 0, 0))
+                yield encode_sample(
+                    WorkSample(*identity, count * work_s, count, 0, 0, 0, 0, 0, count * self._data.read_bytes)
+                )
 
     def _publish_part(self, part):
         data, epoch = self._data, part.info.epoch

@@ -32,6 +32,7 @@ _MAX_PARTNER_COUNT = 4  # of one worker in one shift
 # In load. A former borrower has a connection to the lender, and many of its values.
 _FORMER_BORROWER_BONUS = 0.15
 _WARM_BORROWER_BONUS = 1.0
+_MIN_SERVING_S = 1.0
 _MAX_COPY_BYTES = 128 << 20  # in one download, so that relief follows within about 2 s
 
 
@@ -142,7 +143,8 @@ class GroupBalancer:
 
     def __init__(self, loans: GroupLoans, costs: GroupCosts, limits: WorkerLimits, now_s: float) -> None:
         self.copy_requests: list[CopyRequest] = []
-        self._is_warm = loans.warm_until_s > now_s
+        self._is_warm, self._is_requested = loans.warm_until_s > now_s, np.zeros(len(loans.owners), bool)
+        self._limited_lenders: set[int] = set()  # by their serving rate
         self._loans = loans
         self._costs = costs
         self._limits = limits
@@ -182,13 +184,16 @@ class GroupBalancer:
         (borrowers,) = (
             (limits.transfer_budgets_s > 0) & ~loans.is_empty & (limits.worst_loads < self._max_load - _MIN_EXCESS / 2)
         ).nonzero()
-        partner_count = 0
-        for borrower in borrowers[np.argsort(scores[borrowers])[: 3 * _MAX_PARTNER_COUNT]].tolist():
-            # A small remainder is not worth another partner.
-            if excess * self._costs.recent_loads[worker] < _MIN_EXCESS / 2 or partner_count == _MAX_PARTNER_COUNT:
+        for relieve in (self._lend_key_groups, self._request_copies):
+            partner_count = 0
+            for borrower in borrowers[np.argsort(scores[borrowers])[: 3 * _MAX_PARTNER_COUNT]].tolist():
+                # A small remainder is not worth another partner.
+                if excess * self._costs.recent_loads[worker] < _MIN_EXCESS / 2 or partner_count == _MAX_PARTNER_COUNT:
+                    break
+                fraction = relieve(worker, borrower, min(excess, self._get_room(borrower)))
+                excess, partner_count = excess - fraction, partner_count + (fraction > 0)
+            if worker not in self._limited_lenders or loans.download_counts[worker]:
                 break
-            fraction = self._lend_key_groups(worker, borrower, min(excess, self._get_room(borrower)))
-            excess, partner_count = excess - fraction, partner_count + (fraction > 0)
 
     def _fill_empty_workers(self) -> None:
         """Each borrows the key groups that it will own, as far as it can process and download them."""
@@ -209,47 +214,47 @@ class GroupBalancer:
             loans.is_filled[worker] |= is_known and (self._holders[fitting] == worker).all()
 
     def _lend_key_groups(self, lender: int, borrower: int, max_fraction: float) -> float:
+        candidates, rates = self._select_loan(lender, borrower, max_fraction)
+        if not (is_served := (rates == 0) | (rates.cumsum() <= self._limits.serving_rates[lender])).all():
+            self._limited_lenders.add(lender)
+        fraction = self._move_key_groups(lender, borrower, candidates[is_served], max_fraction)
+        self._limits.serving_rates[lender] -= rates[self._holders[candidates] == borrower].sum()
+        return fraction
+
+    def _request_copies(self, lender: int, borrower: int, max_fraction: float) -> float:
+        """Return the fraction of the group's records that the borrower can take after its download."""
+        loans, limits = self._loans, self._limits
+        if loans.download_counts[borrower] or any(each.borrower == borrower for each in self.copy_requests):
+            return 0.0
+        candidates = self._select_loan(lender, borrower, max_fraction)[0]
+        sizes = loans.state_bytes[candidates].cumsum()
+        # A value that a loan reads is on the disk twice.
+        max_bytes = min(max(_MAX_COPY_BYTES, sizes[:1].sum()), limits.free_bytes[borrower] / 2)
+        if len(chosen := candidates[sizes <= max_bytes]):
+            self.copy_requests.append(CopyRequest(lender, borrower, chosen))
+            self._is_requested[chosen] = True
+            limits.free_bytes[borrower] -= loans.state_bytes[chosen].sum()
+        return float(loans.fractions[chosen].sum())
+
+    def _select_loan(self, lender: int, borrower: int, max_fraction: float) -> tuple[NDArray[np.int64], Floats]:
+        """Return the key groups, and the bytes per second that the lender would serve for each."""
         loans, own = self._loans, self._loans.get_own_key_groups(lender)
-        kept = own[(loans.holders[own] == lender) & (self._holders[own] == lender) & (loans.fractions[own] > 0)]
+        is_kept = (loans.holders[own] == lender) & (self._holders[own] == lender) & ~self._is_requested[own]
+        kept = own[is_kept & (loans.fractions[own] > 0)]
         spare_fraction = loans.fractions[kept].sum() - _MIN_KEPT_FRACTION * loans.fractions[own].sum()
-        candidates = kept[loans.excluded_borrowers[kept] != borrower]
+        max_fraction = min(max_fraction, spare_fraction)
+        candidates = kept[(loans.excluded_borrowers[kept] != borrower) & (loans.fractions[kept] <= max_fraction)]
         # First those whose values the borrower has, then those whose values nobody has, and last those that a rescale
         # moves. Among equals, the most load for the least state.
-        last_borrowers = loans.last_borrowers[candidates]
+        last_borrowers, fractions = loans.last_borrowers[candidates], loans.fractions[candidates]
         ranks = np.where(last_borrowers == borrower, 0, np.where(last_borrowers == lender, 1, 2))
         ranks[loans.next_owners[candidates] != lender] = 3
         is_cold = ~self._is_warm[candidates] | (last_borrowers != borrower)
-        order = np.lexsort([(loans.state_bytes[candidates] + 1) / loans.fractions[candidates], is_cold, ranks])
-        candidates, is_cold, max_fraction = candidates[order], is_cold[order], min(max_fraction, spare_fraction)
-        rates = (
-            self._costs.read_rate
-            * loans.fractions[candidates]
-            * is_cold
-            * (loans.fractions[candidates] <= max_fraction)
-        )
-        is_served = (rates == 0) | (rates.cumsum() <= self._limits.serving_rates[lender])
-        fraction = self._move_key_groups(lender, borrower, candidates[is_served], max_fraction)
-        self._limits.serving_rates[lender] -= rates[self._holders[candidates] == borrower].sum()
-        return fraction + self._request_copies(lender, borrower, candidates[~is_served], max_fraction - fraction)
-
-    def _request_copies(self, lender: int, borrower: int, candidates: NDArray[np.int64], max_fraction: float) -> float:
-        """Choose the first candidates that fit, and return their fraction of the group's records."""
-        loans, limits, requests = self._loans, self._limits, self.copy_requests
-        if not len(candidates) or loans.download_counts[[lender, borrower]].any():
-            return 0.0
-        for request in requests:
-            if request.borrower == borrower:
-                return 0.0
-            if request.lender == lender:
-                candidates = np.setdiff1d(candidates, request.key_groups, assume_unique=True)
-        # A value that a loan reads is on the disk twice.
-        max_bytes = min(max(_MAX_COPY_BYTES, loans.state_bytes[candidates[:1]].sum()), limits.free_bytes[borrower] / 2)
-        is_chosen = loans.fractions[candidates].cumsum() <= max_fraction
-        if not len(chosen := candidates[is_chosen & (loans.state_bytes[candidates].cumsum() <= max_bytes)]):
-            return 0.0
-        requests.append(CopyRequest(lender, borrower, chosen))
-        limits.free_bytes[borrower] -= loans.state_bytes[chosen].sum()
-        return float(loans.fractions[chosen].sum())
+        order = np.lexsort([(loans.state_bytes[candidates] + 1) / fractions, is_cold, ranks])
+        order = order[fractions[order].cumsum() <= max_fraction]
+        # Each value is read from the lender only once, however often its key repeats.
+        rates = np.minimum(self._costs.read_rate * fractions, loans.state_bytes[candidates] / _MIN_SERVING_S) * is_cold
+        return candidates[order], rates[order]
 
     def _recall_loans(self, owner: int) -> None:
         """End the owner's loans if it has room for all of them, or else as many as bring it up to the level."""
