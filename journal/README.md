@@ -104,6 +104,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Packed segments, background compaction and the store's CPU](segment-format.md)
 - [Shifts: load follows machine speed](shifts.md)
 - [The critical path of a wide job on uneven machines](critical-path.md)
+- [Loans that do not wait for a slow lender](warm-copies.md)
 - [The simulator's model](simulator-model.md)
 - [Sinks that are ahead, and rejected records](sink-cursors.md)
 - [A restored database silently lacked or repeated rows](sink-receipts.md)

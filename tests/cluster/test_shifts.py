@@ -3,6 +3,8 @@
 import os
 import signal
 
+import pytest
+
 from tests.support import counting_job
 from tests.support.cluster import (
     COUNTING_JOB_FILE,
@@ -33,6 +35,14 @@ job.source("events", EventSource()).process("count", count_record, state=list[in
 """
 
 
+# No lender can serve a value, so each loan must follow a download from the checkpoint store.
+WITHOUT_SERVING = """
+from streamscale.scenario.bench.wrapping import wrap_on_import
+
+wrap_on_import({"streamscale.cluster.coordinator.shifting.planner": {"_MAX_SERVED_BYTES_PER_S": lambda _: 0.0}})
+"""
+
+
 def wait_for_loan(output):
     """Return a record of a key that moved away from subtask 0 without a rescale or a rollback, and its predecessor."""
     start_index = len(output.read_records())
@@ -49,11 +59,13 @@ def wait_for_loan(output):
     return wait_until(find_loan, timeout_s=120, description="a key of subtask 0 to move")
 
 
-def test_slow_subtask_lends_key_groups_through_crashes_a_rescale_and_without_a_controller(tmp_path):
+@pytest.mark.parametrize("preload", ["", WITHOUT_SERVING], ids=["served", "downloaded"])
+def test_slow_subtask_lends_key_groups_through_crashes_a_rescale_and_without_a_controller(tmp_path, preload):
+    (tmp_path / "sitecustomize.py").write_text(preload)
     job_file = tmp_path / "job.py"
     job_file.write_text(COUNTING_JOB_FILE.read_text().partition("\njob = ")[0] + OPERATORS)
     log = EventLog(tmp_path / "events.json")
-    with start_cluster(tmp_path, max_nodes=4) as cluster:
+    with start_cluster(tmp_path, max_nodes=4, environment={"PYTHONPATH": str(tmp_path)}) as cluster:
         client = cluster.create_client()
         name = submit_file(client, job_file, {"log": str(log.path)})
         client.update_settings(name, {"paused": True})
@@ -64,6 +76,7 @@ def test_slow_subtask_lends_key_groups_through_crashes_a_rescale_and_without_a_c
         log.set_rate(RATE)
 
         lender_record, _ = wait_for_loan(output)
+        assert any(tmp_path.rglob("warm-*")) == bool(preload)
         os.kill(lender_record["pid"], signal.SIGKILL)
         wait_until(lambda: output.read_records()[-1]["execution"] > lender_record["execution"])
         wait_for_loan(output)

@@ -3,13 +3,17 @@
 import math
 from collections import Counter
 
+import numpy as np
 import pytest
 
 from streamscale.cluster.coordinator.attempt import Attempt
 from streamscale.cluster.coordinator.rescaling.loans import RescaleLoans
 from streamscale.cluster.coordinator.rescaling.rescale import Rescale
+from streamscale.cluster.coordinator.shifting import planner
+from streamscale.cluster.coordinator.shifting.balance import GroupLoans
 from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
-from tests.cluster.coordinator.simulation.faults import run_random_faults
+from tests.cluster.coordinator.simulation.faults import RandomRun, run_random_faults
+from tests.cluster.coordinator.simulation.worker import KEY_GROUP_COUNT
 
 
 def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
@@ -70,3 +74,25 @@ def test_prefetch_that_does_not_wait_for_returns_breaks_the_protocol(monkeypatch
     with pytest.raises(AssertionError, match="a prefetch replaces a loan"):
         for seed in range(1000, 1300):
             run_random_faults(seed, has_shifts=True)
+
+
+class RunWithLargeValues(RandomRun):
+    def run(self):
+        self.cluster.data.read_bytes = 1e9
+        self.cluster.data.key_group_bytes = np.full(KEY_GROUP_COUNT, 1 << 20, "<i8")
+        super().run()
+
+
+def test_promises_hold_when_loans_wait_for_downloads(monkeypatch):
+    counts, record_borrowers = Counter(), GroupLoans.record_borrowers
+
+    def count_warm_loans(loans):
+        record_borrowers(loans)
+        counts["warm"] += np.isfinite(loans.warm_until_s[loans.lent_key_groups]).sum()
+
+    monkeypatch.setattr(GroupLoans, "record_borrowers", count_warm_loans)
+    monkeypatch.setattr(planner, "_MAX_SERVED_BYTES_PER_S", 0.0)
+    for seed in range(2000, 2020):
+        print(f"seed {seed}")
+        run_random_faults(seed, has_shifts=True, run_type=RunWithLargeValues)
+    assert counts["warm"] > 0

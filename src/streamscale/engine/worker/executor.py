@@ -1,14 +1,14 @@
 """Runs one operator for one epoch: input, user code, output and checkpoint."""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
 
 import xxhash
 
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputInfo, OutputRef
 from streamscale.engine.event_time.in_band import find_source_ceilings_ms
-from streamscale.engine.exchange.messages import Handover, PeerMessage, Records, decode_chunks, encode_message
+from streamscale.engine.exchange.messages import Handover, decode_chunks, encode_message
 from streamscale.engine.operators.asynchronous import AsyncMapOperator
 from streamscale.engine.operators.base import Operator, StatefulOperator
 from streamscale.engine.operators.keyed import TimerOperator
@@ -28,12 +28,11 @@ from streamscale.engine.sources.cut import (
     find_ceiling_horizon,
 )
 from streamscale.engine.sources.operator import SourceReader
-from streamscale.engine.worker.dead_letters import complete_dead_letter
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.epoch_guard import EpochGuard
 from streamscale.engine.worker.in_band_state import InBandState
-from streamscale.engine.worker.key_functions import replace_keys
 from streamscale.engine.worker.origins import discover_partitions, fire_due, read_source, start_reading
+from streamscale.engine.worker.output_sender import OutputSender
 from streamscale.engine.worker.size_changes import SizeChangeFilter
 from streamscale.engine.worker.source_chain import ChainLink, run_source_chain
 from streamscale.engine.worker.table_broadcasts import TableBroadcasts
@@ -62,8 +61,8 @@ from streamscale.records.ordering import (
     count_fired_records,
     count_source_records,
 )
-from streamscale.records.result_copies import copy_result_batch, has_exclusive_records
-from streamscale.records.sizes import estimate_batch_bytes, estimate_bytes
+from streamscale.records.result_copies import copy_result_batch
+from streamscale.records.sizes import estimate_batch_bytes
 
 
 class Executor:
@@ -91,6 +90,7 @@ class Executor:
         self._counted_generations: dict[int, int] = {}  # by operator index: see TimedOperator.reset_counts
         self._in_band = in_band
         self._tables = TableBroadcasts()
+        self._sender = OutputSender(environment, tasks)
 
     def send_handover(self, task: SendHandoverTask) -> None:
         command, index = task.epoch.command, task.operator_index
@@ -122,7 +122,9 @@ class Executor:
         content = encode_message(reader.propose_cut(bool(plan.step_edges)))
         for edge in plan.proposal_edges:
             inbox_index = get_proposal_index(edge.operator_index)
-            self._send_messages(edge.build_broadcast(command.attempt, command.epoch, inbox_index, content), task.epoch)
+            self._sender.send_messages(
+                edge.build_broadcast(command.attempt, command.epoch, inbox_index, content), task.epoch
+            )
 
     def confirm_cut(self, task: ConfirmCutTask) -> None:
         command, index = task.epoch.command, task.operator_index
@@ -143,7 +145,7 @@ class Executor:
             content = encode_message(CutConfirmation(reader.get_discovery_horizon(), crossings))
             for edge in plan.proposal_edges:
                 messages = edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content)
-                self._send_messages(messages, task.epoch)
+                self._sender.send_messages(messages, task.epoch)
 
     def process_own_records(self, task: ProcessOwnTask) -> None:
         epoch, index = task.epoch, task.operator_index
@@ -209,8 +211,8 @@ class Executor:
                 output = append_fired_records(output, fired, index)
             epoch.done.processing_due_ms += operator.find_next_processing_ms(step.processing_time_ms)
         if isinstance(operator, TableOperator):
-            self._send_messages(self._tables.build_messages(operator, index, epoch), epoch)
-        self._send_output(output, epoch, step)
+            self._sender.send_messages(self._tables.build_messages(operator, index, epoch), epoch)
+        self._sender.send_output(output, epoch, step)
         if epoch.command.is_checkpoint:
             start_s = time.monotonic()
             if isinstance(operator, StatefulOperator):
@@ -232,9 +234,9 @@ class Executor:
         if task.calls:
             output = operator.finish_calls(task.calls)
             self._record_memory(estimate_batch_bytes(output.batch), task.epoch, task.operator_index)
-            self._send_output(output, task.epoch, task.calls.step)
+            self._sender.send_output(output, task.epoch, task.calls.step)
         else:
-            self._send_output(None, task.epoch, self._create_step(task.operator_index, task.epoch))
+            self._sender.send_output(None, task.epoch, self._create_step(task.operator_index, task.epoch))
 
     def finish_epoch(self, epoch: Epoch) -> None:
         """Report an epoch that every operator has processed."""
@@ -324,7 +326,7 @@ class Executor:
             content = encode_message(self._readers[index].build_steps(plan.name))
             for edge in plan.step_edges:
                 messages = edge.build_broadcast(command.attempt, command.epoch, edge.operator_index, content)
-                self._send_messages(messages, epoch)
+                self._sender.send_messages(messages, epoch)
 
     def _take_input(self, task: ProcessTask) -> OrderedBatch | None:
         inbox = self._tasks.inboxes.pop((task.epoch.command.epoch, task.operator_index))
@@ -400,58 +402,6 @@ class Executor:
     def _record_memory(self, size_bytes: int, epoch: Epoch, index: int) -> None:
         load = size_bytes / self._environment.memory_budget.epoch_bytes
         epoch.record_memory_load(load, epoch.plan.operators[index].origin_shares)
-
-    def _send_output(self, output: OrderedBatch | None, epoch: Epoch, step: OperatorStep) -> None:
-        """Complete the operator's part of epoch."""
-        plan, counters = epoch.plan.operators[step.operator_index], epoch.meter.counters[step.operator_index]
-        epoch.unprocessed_count -= 1
-        counters.records_out += len(output or ())
-        vertices, step.input_snapshot = self._environment.job.vertices, None
-        outputs = [
-            replace_keys(output, edge.get_keys, vertices[edge.operator_index], step, len(plan.outputs) > 1)
-            if output and edge.get_keys
-            else output or None
-            for edge in plan.outputs
-        ]
-        counters.dead_letter_count += len(step.dead_letters)
-        if step.dead_letters:
-            epoch.dead_letters += [complete_dead_letter(letter, plan.name) for letter in step.dead_letters]
-            epoch.done.output_load += estimate_bytes(step.dead_letters) / self._environment.memory_budget.epoch_bytes
-        messages: list[tuple[str, PeerMessage]] = []
-        for edge, keyed in zip(plan.outputs, outputs, strict=True):
-            records = keyed.mark_branch(step.operator_index, edge.branch_rank) if keyed else None
-            if records and edge.is_right_side:
-                records = records.mark_right_side()
-            operator = vertices[step.operator_index].implementation
-            has_batch_function = isinstance(operator, Operator) and operator.has_batch_function
-            if edge.shuffle is None or (
-                records
-                and len(outputs) == 1
-                and not has_batch_function
-                and edge.shuffle.has_only_receiver(epoch.plan.addresses[self._environment.slot])
-                and has_exclusive_records(records.batch)
-            ):
-                inbox = self._tasks.inboxes[epoch.command.epoch, edge.operator_index]
-                inbox.message_count += 1
-                if records:
-                    inbox.uncopied_count += len(records) if edge.shuffle else 0
-                    if has_batch_function:
-                        records = OrderedBatch(copy_result_batch(records.batch), records.positions, records.paths)
-                    inbox.local_batches.append(records)
-                continue
-            messages += edge.shuffle.build_messages(epoch.command.attempt, epoch.command.epoch, records)
-        self._send_messages(messages, epoch)
-
-    def _send_messages(self, messages: Iterable[tuple[str, PeerMessage]], epoch: Epoch) -> None:
-        own_address = epoch.plan.addresses[self._environment.slot]
-        remote_messages: list[tuple[str, PeerMessage]] = []
-        for address, message in messages:
-            if address == own_address and isinstance(message, Records):
-                self._tasks.receive_message(message)
-            else:
-                remote_messages.append((address, message))
-        if remote_messages:
-            self._environment.send(remote_messages)
 
     def _write_output(self, sink: str, record_count: int, content: bytes, epoch: Epoch) -> None:
         info = OutputInfo(

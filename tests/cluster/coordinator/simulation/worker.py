@@ -42,7 +42,7 @@ class DataPlane:
     """The source, the exchange between workers, the stored segments and the external sink."""
 
     def __init__(self):
-        self.read_bytes = 0.0  # for each key group and epoch
+        self.read_bytes = 0.0  # of values, for each key group and epoch
         self.end_offsets = [0, 0]  # by partition, whose name is its position here
         self.cuts = defaultdict(dict)  # (attempt, epoch) -> partition index -> (events, next offset)
         self.handovers = {}  # (attempt, epoch, key group) -> changes

@@ -104,7 +104,7 @@ _NARROW = _Parameters(
 _SINGLE_SHUFFLE = _NARROW._replace(backlog_epochs_per_stage=3.0)
 # See journal/wide-pacing.md.
 _WIDE = _Parameters(
-    window_epochs_per_stage=2.25,
+    window_epochs_per_stage=1.25,
     backlog_epochs_per_stage=3.0,
     min_work_factor=1.25,
     overload_length_s=0.0,
@@ -133,6 +133,7 @@ class EpochPacer:
         self._reader_counts: Mapping[str, int] = {}  # by source: the workers that run it
         self._worker_count = 1
         self._deployment_length_s = _MIN_EPOCH_LENGTH_S  # the minimum for the job's number of messages
+        self._stall_allowance_s = _STALL_ALLOWANCE_S
         self._backlog_trend = BacklogTrend()
         self._epochs_per_checkpoint = 1
         self._last_start_s = 0.0
@@ -166,10 +167,12 @@ class EpochPacer:
         length_s = _EPOCH_LENGTH_PER_SUBTASK_S * subtasks_per_worker if worker_count >= _MIN_WIDE_WORKER_COUNT else 0.0
         length_s = max(_MIN_EPOCH_LENGTH_S, min(_SHARED_WORKER_EPOCH_LENGTH_S, length_s))
         self._depth = math.ceil(depth * (_MIN_EPOCH_LENGTH_S / length_s))
+        self._stall_allowance_s = _STALL_ALLOWANCE_S
         if worker_count >= _MIN_WIDE_WORKER_COUNT:
-            length_s = max(
-                length_s, min(_SHARED_WORKER_EPOCH_LENGTH_S, _EPOCH_LENGTH_PER_WORKER_AND_CORE_S * workers_per_core)
-            )
+            shared_s = min(_SHARED_WORKER_EPOCH_LENGTH_S, _EPOCH_LENGTH_PER_WORKER_AND_CORE_S * workers_per_core)
+            # The stalls of workers that share cores are longer too, so the window keeps its number of epochs.
+            self._stall_allowance_s *= max(1.0, shared_s / length_s)
+            length_s = max(length_s, shared_s)
         self._deployment_length_s = max(length_s, EPOCH_LENGTH_PER_NODE_S * node_count)
         is_single_shuffle = depth == 2 and max(reader_counts.values(), default=0) >= _MIN_SHUFFLE_READER_COUNT
         narrow_parameters = _SINGLE_SHUFFLE if is_single_shuffle else _NARROW
@@ -335,7 +338,7 @@ class EpochPacer:
 
     def _get_max_epoch_count(self) -> int:
         transit_count = math.ceil(self._parameters.window_epochs_per_stage * self._depth)
-        return transit_count + math.ceil(_STALL_ALLOWANCE_S / self.epoch_length_s)
+        return transit_count + math.ceil(self._stall_allowance_s / self.epoch_length_s - 1e-9)
 
     def _get_work_length_s(self, *other_costs: OriginCost) -> float:
         """Return the epoch length of the job if it is fully utilized."""

@@ -1,0 +1,73 @@
+# Loans that do not wait for a slow lender
+
+Figures are measured, in one run each, unless they are marked.
+
+## The problem
+
+[At the full size](critical-path.md#the-full-size), transfers and reads of lent values were 29% of the critical path. Slow VMs sent 40 to 105 MB/s to their borrowers,
+which is all that their tunnel can, and healthy borrowers waited up to 3.6 s for half a megabyte. A loan arrived 55 ms after the lender's checkpoint at the median, and 0.6 s at p99.
+The borrower did nothing meanwhile.
+
+Four tenths of the full size, on 72 VMs of 6 cores with the same state for each, then changed its settings every 30 s. Its input was 600,000 events/s, and later 780,000.
+By mistake it was sized for the higher rate, so 27% of its workers had two forward groups. Its output was not checked.
+
+| Settings | Events/s at the lower input; at the higher |
+| --- | --- |
+| No shifts, a window of 28 epochs | 561,000 and 554,000; **725,000** |
+| Shifts from a load of 0.93, the same window | 597,000; 646,000 |
+| The default shifts, the same window | 513,000; 601,000 |
+| The defaults, with a window of 15 | 614,000 at the higher |
+
+**Shifts made this job slower.** A worker reads 30 MB/s of values on average, and keys repeat only every 17 s or more. So a node with 20 workers that sheds a quarter of its load
+must send 100 MB/s, just when its host has taken half of its cores. Without shifts, one VM bounded the rate for all 300 s.
+
+## The options
+
+A throwaway model replays each worker's pauses from those two runs, or the speeds of a tenth on noisy hosts, or `node-speeds.csv`. It has a link of 70 MB/s for each node.
+It is not calibrated, and it overstates the collapse in the first row, where the real planner has a guard. Figures are simulated shares of the mean capacity.
+
+| Rules | Full size | Four tenths | A tenth | `noisy-peak` |
+| --- | --- | --- | --- | --- |
+| Unlimited reads from the lender | 0.12 | 0.14 | 0.68 | 0.79 |
+| No shifts | 0.54 | 0.66 | 0.33 | 0.60 |
+| A limit of 30 MB/s for each lender's node | 0.63 | 0.71 | 0.46 | 0.78 |
+| No reads from the lender | 0.72 | 0.83 | 0.73 | 0.78 |
+| Also: a borrower starts its own keys of one epoch early | 0.77 | 0.84 | 0.74 | 0.80 |
+| A fifth of the reads; early up to the next checkpoint; a window of 15 | 0.75 | 0.84 | 0.71 | 0.79 |
+| **The same with a window of 20** | **0.82** | **0.87** | **0.75** | **0.81** |
+| With 28 | 0.86 | 0.86 | 0.76 | 0.81 |
+
+A window of 28 for every wide job would delay a switch by 1 s more when a node is really saturated. So the window only keeps its 20 epochs where shared cores lengthen them.
+
+Three other designs lost before they were built:
+
+| Design | Result |
+| --- | --- |
+| Each group on about 15 nodes, so that a slow VM delays few stages | The replayed tail of a stage falls from 0.20 to 0.13 s. Disks allow only about 30 nodes, which gives 0.16 s, and a restore would be up to eight times as slow |
+| Work stealing: a slow worker sends records with their values to idle peers, and applies the results | Simulated without loans: 0.83 on `node-speeds.csv`, but 0.35 on the tenth. Narrow groups have no idle peer, and large values cost more than their function. |
+| Another order of tasks in workers with two groups: by arrival, or shallow stages first | Simulated: within 0.02 of the oldest epoch first. The slowest VM decides |
+
+## The design
+
+**A borrower works while it waits.** Its own key groups do not depend on the loan, so it processes their records up to the next checkpoint, and keeps the output. Once the loan arrives, only the
+borrowed records remain. This needs no change to the store: the undo log and the segments know only checkpoints, not the order of the epochs between them.
+An operator with timers starts one epoch early, and one with an in-band watermark none.
+
+**A lender serves a bounded rate,** which the planner predicts from the bytes that a group reads and then measures. For the rest of a loan, the borrowers download the values from the
+checkpoint store first. That spreads the bytes over all store hosts and all borrowers, and needs nothing from the slow node.
+
+A copy is a file beside the table, with an index by each row's identity and checksum. So it needs no updates, no undo entries and no place in a rescale, and it survives any rollback:
+a value that has changed is a miss, which the lender serves. Loading the copy into the table, as a prefetch does, would have saved the second write of each value that is read.
+It would also have shared the table's tasks with restores, prefetches and loans in flight.
+
+Copies are made on demand, not kept current. For values that change by patches they stay useful. If each record rewrites its whole value, a copy is outdated once its keys have repeated,
+so the planner trusts one for 120 s.
+
+## What it gains
+
+The first 55 s of `noisy-peak`, on 39 nodes, alternating on a 32-core machine. Its values are too small for a copy, and the new runs had a window of 28.
+
+| | Seconds behind |
+| --- | --- |
+| Before | 10.1, 8.1, 12.0 |
+| Borrowers work while they wait | 9.0, 6.7, 10.3 |
