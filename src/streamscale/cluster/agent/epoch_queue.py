@@ -58,7 +58,7 @@ class EpochQueue:
         return round(sum([span_s for span_s in spans_s if span_s > 0]) / OCCUPANCY_WINDOW_S, 2)
 
     def reset_occupancy(self) -> None:
-        """Call it when a worker has started, since that load does not last."""
+        """Call it when a worker starts to restore its job, since that load does not last."""
         self._occupied_periods_s.clear()
         self._record_occupancy()
 

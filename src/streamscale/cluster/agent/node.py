@@ -178,6 +178,7 @@ class Node:
                 continue
             if isinstance(command, Deploy) and not worker.is_in_attempt(command.attempt):
                 worker.attempt, worker.is_deployed = command.attempt, True
+                self._epoch_queue.reset_occupancy()
                 self._bundler.cancel_checkpoints(job.name, slot_index)
             elif isinstance(command, StartEpoch) and command.is_checkpoint and not command.is_leaving:
                 self._bundler.expect_checkpoint(job.name, slot_index, command.epoch)
@@ -222,7 +223,6 @@ class Node:
     async def _reply_when_started(self, link: CoordinatorLink, command: SetWorkers, workers: list[Worker]) -> None:
         for worker in workers:
             await worker.process.start_finished.wait()
-        self._epoch_queue.reset_occupancy()
         refusal = next((self._describe_exit(worker) for worker in workers if worker.process.exit), "")
         addresses = {} if refusal else {worker.slot_index: worker.process.address for worker in workers}
         attempts = {worker.slot_index: worker.attempt for worker in workers if worker.is_deployed}
