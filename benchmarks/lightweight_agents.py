@@ -183,6 +183,9 @@ class StubLauncher:
         self._fleet = fleet
         self._node_id = node_id
 
+    def is_budget_exhausted(self):
+        return False
+
     def create_process(self, _job, on_event):
         return StubWorker(self._fleet, on_event)
 

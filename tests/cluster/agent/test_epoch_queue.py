@@ -96,6 +96,18 @@ async def test_worker_that_does_not_finish_delays_no_other(cause, monkeypatch):
     assert queue.get_occupancy() == 0
 
 
+async def test_worker_that_waits_for_the_slot_budget_keeps_its_turn():
+    is_exhausted, first, second = asyncio.Event(), FakeProcess(), FakeProcess()
+    queue, first.is_blocked = EpochQueue(1, is_exhausted.is_set), True
+    is_exhausted.set()
+    start_epoch(queue, first, 1)
+    start_epoch(queue, second, 1)
+    await asyncio.sleep(0.05)
+    assert not second.commands
+    is_exhausted.clear()
+    await wait_until_async(lambda: second.commands)
+
+
 @pytest.mark.parametrize("seed", range(20))
 async def test_every_command_arrives_once_and_in_order(seed):
     generator, queue = random.Random(seed), EpochQueue(2)

@@ -3,11 +3,14 @@
 import math
 from collections import Counter
 from itertools import pairwise
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import JobSettings
+from streamscale.cluster.agent.epoch_queue import EpochQueue
 from streamscale.cluster.coordinator.epochs import long_epochs
 from streamscale.cluster.coordinator.epochs.acknowledgements import OpenEpoch
 from streamscale.cluster.coordinator.epochs.long_epochs import MAX_POLLING_S, LongEpochSchedule
@@ -22,9 +25,11 @@ from streamscale.protocol.worker import (
     SourceTime,
     StartEpoch,
 )
+from tests.cluster.coordinator.simulation import processes
 from tests.cluster.coordinator.simulation.cluster import NODE_IDS, SimulatedCluster, parse_placement
 from tests.cluster.coordinator.simulation.faults import RandomRun
 from tests.cluster.coordinator.simulation.processes import JOB
+from tests.cluster.coordinator.simulation.worker import ModelWorker
 
 GRAPH = JobGraph((OperatorSpec("events", "source"), OperatorSpec("timed", "keyed", (Edge("events", "hash"),))), 8)
 RECORD = JobRecord("job", GRAPH, ProgramRef(""), "shard")
@@ -186,6 +191,45 @@ class SingleWorkerRun(RandomRun):
         slot = f"{self._random.choice(NODE_IDS)}0"
         other_slot = self._random.choice([slot, slot, slot, "a1"])
         return self.cluster.build_request(parse_placement(slot, other_slot))
+
+
+class QueuedWorker(ModelWorker):
+    """Its long epochs wait in an EpochQueue, behind another job that blocks its node for up to 5 s at a time."""
+
+    scheduler, delays_s = None, []
+
+    def __init__(self, data, slot, program, attempt, emit):
+        def emit_with_delay(event):
+            if isinstance(event, EpochDone):
+                self._queue.finish_epoch(self, event)
+                self.delays_s.append(event.start_delay_s)
+            emit(event)
+
+        super().__init__(data, slot, program, attempt, emit_with_delay)
+        scheduler = self.scheduler
+        loop = SimpleNamespace(time=lambda: scheduler.now_s, call_later=lambda *_: None)
+        with mock.patch("asyncio.get_running_loop", lambda: loop):
+            self._queue = EpochQueue(1)
+
+    def handle_command(self, command):
+        if isinstance(command, StartEpoch) and command.spacing_s and not self._queue.has_waiting_epochs():
+            self._queue.send_command(other_process := mock.Mock(), command, b"")
+            self.scheduler.call_later(self.scheduler.random.uniform(0, 5), self._queue.remove_worker, other_process)
+        self._queue.send_command(self, command, command)
+
+    def send_frame(self, command):
+        super().handle_command(command)
+
+
+def test_promises_and_freshness_hold_while_epochs_are_queued(monkeypatch):
+    monkeypatch.setattr(long_epochs, "MIN_FLEET_JOB_COUNT", 1)
+    monkeypatch.setattr(processes, "ModelWorker", QueuedWorker)
+    for seed in range(30):
+        print(f"seed {seed}")
+        run = SingleWorkerRun(seed, SporadicCluster)
+        monkeypatch.setattr(QueuedWorker, "scheduler", run.cluster.scheduler)
+        run.run()
+    assert sum(delay_s > 3 for delay_s in QueuedWorker.delays_s) > 30
 
 
 def test_promises_hold_under_random_faults(monkeypatch):

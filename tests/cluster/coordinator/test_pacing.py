@@ -223,3 +223,10 @@ def test_shuffle_between_many_workers_keeps_more_epochs_in_flight_under_backlog(
     pacer.start_epoch(10.0)
     pacer.record_backlog(reader_count, max_unread_count=10**6)
     assert (pacer.get_next_start_s(running_epoch_count=5) < 10.1) == is_early
+
+
+def test_long_epoch_may_read_as_much_as_the_epochs_that_it_replaces():
+    model = PipelineModel(pacer := EpochPacer(), depth=2, arrival_rate=300, record_cost_s=1e-3)
+    model.run_for(30)
+    (usual_limit,), (long_limit,) = (pacer.get_record_limits(100, spacing_s).values() for spacing_s in (0, 3))
+    assert long_limit == pytest.approx(3 * usual_limit, abs=3)

@@ -88,3 +88,20 @@ def test_cpu_time_of_other_threads_is_reported(start_workers, monkeypatch):
 
     harness.run_until(lambda: get_other_cpu_s() > 900)
     assert get_other_cpu_s() < 1100
+
+
+@pytest.mark.parametrize(("budget_wait_s", "expected_work_s"), [(0.2, 0.3), (3.0, 0.4)])
+def test_wait_for_the_tasks_of_many_other_workers_does_not_count_as_work(monkeypatch, budget_wait_s, expected_work_s):
+    monkeypatch.setattr(work_timer, "time", mock.Mock(monotonic=lambda: 0.1))
+    times = (ThreadTimes(busy_s, 0, 0) for busy_s in (0.0, 0.1))
+    monkeypatch.setattr(BusyClock, "read_times", mock.Mock(side_effect=times))
+    timer = work_timer.WorkTimer(mock.Mock(stores={}), mock.Mock(charge_busy_time=lambda *_: budget_wait_s))
+    assert timer.finish_task() == pytest.approx(expected_work_s)
+    assert timer.resume_at_s == pytest.approx(0.1 + budget_wait_s)
+
+
+def test_budget_is_exhausted_until_the_node_has_refilled_it(tmp_path):
+    worker_budget, agent_budget = (SlotBudget(str(tmp_path / "budget"), slot_count=1) for _ in range(2))
+    assert not agent_budget.is_exhausted(100)
+    waits_s = [worker_budget.charge_busy_time(1.0, now_s=100) for _ in range(2)]
+    assert agent_budget.is_exhausted(100) and not agent_budget.is_exhausted(100 + waits_s[-1] + 0.01)

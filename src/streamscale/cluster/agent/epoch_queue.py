@@ -10,6 +10,7 @@ import heapq
 import itertools
 import math
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from streamscale.autoscaler.work import OCCUPANCY_WINDOW_S
@@ -36,7 +37,8 @@ class _WorkerState:
 class EpochQueue:
     """A Commit is of an earlier epoch, and overtakes a waiting one. Any other command ends the wait of its worker."""
 
-    def __init__(self, max_running_count: int) -> None:
+    def __init__(self, max_running_count: int, is_budget_exhausted: Callable[[], bool] = lambda: False) -> None:
+        self._is_budget_exhausted = is_budget_exhausted
         self._max_running_count = max_running_count
         self._loop = asyncio.get_running_loop()
         self._states: dict[WorkerProcess, _WorkerState] = {}
@@ -126,8 +128,10 @@ class EpochQueue:
 
     def _end_unused_turns(self) -> None:
         self._timer, now_s = None, self._loop.time()
+        # Each further worker would add to the debt, for which all of them wait after each task.
+        min_age_s = math.inf if self._is_budget_exhausted() else _CHECK_INTERVAL_S / 2
         for process, start_s in list(self._start_times_s.items()):
             age_s = now_s - start_s
-            if age_s >= MAX_TURN_S or (age_s >= _CHECK_INTERVAL_S / 2 and not process.is_runnable()):
+            if age_s >= MAX_TURN_S or (age_s >= min_age_s and not process.is_runnable()):
                 del self._start_times_s[process]
         self._start_next_epochs()

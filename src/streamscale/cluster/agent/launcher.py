@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import shutil
+import time
 from collections.abc import Callable
 from contextlib import AsyncExitStack
 from functools import lru_cache
@@ -15,6 +16,7 @@ from streamscale.cluster.config import AgentConfig
 from streamscale.cluster.memory_files import create_memory_file
 from streamscale.cluster.records import ProgramRef, build_node_capacity, decode_record
 from streamscale.engine.worker.config import WorkerConfig
+from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.graph.assignment import Slot
 from streamscale.graph.outline import GraphOutline
 from streamscale.protocol.worker import JobProgram, WorkerEvent
@@ -41,6 +43,7 @@ class WorkerLauncher:
         self._fork_client = fork_client
         # In memory, because a write to a disk file can wait for the file system's journal.
         self._budget_path = create_memory_file(b"slot-budget")
+        self._budget = SlotBudget(self._budget_path, config.size.slot_count)
         self._directory = directory
         self._packages = packages
         self._load_program = lru_cache(maxsize=32)(lambda path: decode_record(store.get(path), JobProgram))
@@ -51,6 +54,9 @@ class WorkerLauncher:
             return shutil.disk_usage(self._directory).free < MIN_FREE_DISK_BYTES
         except OSError:
             return True
+
+    def is_budget_exhausted(self) -> bool:
+        return self._budget.is_exhausted(time.monotonic())
 
     def create_process(self, job: str, on_event: Callable[[WorkerEvent], None]) -> WorkerProcess:
         # A replacement must not share a directory with its predecessor, which may still be exiting.

@@ -108,7 +108,7 @@ class Node:
         self._is_released = False
         self._is_terminating = False
         # One more than the cores, so that none idles between two epochs.
-        self._epoch_queue = EpochQueue(capacity.slot_count + 1)
+        self._epoch_queue = EpochQueue(capacity.slot_count + 1, launcher.is_budget_exhausted)
         self._start_pacer = StartPacer(self._epoch_queue.has_waiting_epochs, max(1, capacity.slot_count - 1))
         self._store_monitor = StoreMonitor(store)
 

@@ -357,7 +357,7 @@ class Attempt:
             lambda name: self._get_firing_limit(name, epoch), now_s, running_count
         )
         suspended_limits = dict.fromkeys(self.epochs.watermarks.get_suspended_sources(), 1)
-        record_limits = context.pacer.get_record_limits(epoch) | suspended_limits
+        record_limits = context.pacer.get_record_limits(epoch, self.long_epochs.spacing_s) | suspended_limits
         undurable_count = self.epochs.processed_epoch - self.durable_epoch
         is_checkpoint = context.pacer.start_epoch(now_s, undurable_count)
         is_checkpoint = self.long_epochs.start_epoch(now_s, is_checkpoint) or self._needs_checkpoint()

@@ -26,6 +26,10 @@ class SlotBudget:
         self._slot_count = slot_count
         self._uncharged_s = 0.0
 
+    def is_exhausted(self, now_s: float) -> bool:
+        """Return whether workers that have just been charged are waiting."""
+        return self._read_refilled_at_s() > now_s
+
     def charge_busy_time(self, busy_s: float, now_s: float) -> float:
         """Account for work that ended at now_s, and return how long this worker must wait before its next."""
         busy_s = self._uncharged_s = min(self._uncharged_s + busy_s, _MAX_CHARGE_S)
@@ -37,9 +41,11 @@ class SlotBudget:
             return 0.0
         self._uncharged_s = 0.0
         try:
-            refilled_at_s: float = _TIME.unpack(os.pread(self._descriptor, _TIME.size, 0).ljust(_TIME.size, b"\0"))[0]
-            refilled_at_s = max(refilled_at_s, now_s - busy_s - _MAX_CREDIT_S) + busy_s / self._slot_count
+            refilled_at_s = max(self._read_refilled_at_s(), now_s - busy_s - _MAX_CREDIT_S) + busy_s / self._slot_count
             os.pwrite(self._descriptor, _TIME.pack(refilled_at_s), 0)
         finally:
             fcntl.flock(self._descriptor, fcntl.LOCK_UN)
         return max(0.0, refilled_at_s - now_s)
+
+    def _read_refilled_at_s(self) -> float:
+        return float(_TIME.unpack(os.pread(self._descriptor, _TIME.size, 0).ljust(_TIME.size, b"\0"))[0])

@@ -7,6 +7,10 @@ from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.slot_budget import SlotBudget
 from streamscale.thread_times import BusyClock
 
+# A wait for the slot budget counts as work up to this multiple of the task's busy time, or of the minimum. A longer
+# one is for the tasks of many other workers, and would be as long after a smaller epoch. See journal/epoch-queue.md.
+_MAX_BUDGET_WAIT_FACTOR, _MIN_COMPARED_BUSY_S = 3.0, 0.01
+
 
 class WorkTimer:
     def __init__(self, environment: WorkerEnvironment, budget: SlotBudget) -> None:
@@ -47,8 +51,9 @@ class WorkTimer:
     def finish_task(self, other_thread_cpu_s: float = 0.0) -> float:
         """Charge the slot budget, and return the task's work time."""
         self.update_counters()
-        now_s = time.monotonic()
-        budget_wait_s = self._budget.charge_busy_time(self._busy_s + other_thread_cpu_s, now_s)
+        now_s, charged_s = time.monotonic(), self._busy_s + other_thread_cpu_s
+        budget_wait_s = self._budget.charge_busy_time(charged_s, now_s)
         self.resume_at_s = now_s + budget_wait_s
+        budget_wait_s = min(budget_wait_s, _MAX_BUDGET_WAIT_FACTOR * max(charged_s, _MIN_COMPARED_BUSY_S))
         # Most of the wait for a contended core does not shrink with the epoch, so it must not shrink the epoch.
         return min(max(0.0, now_s - self.started_at_s - self.download_wait_s), 2 * self._busy_s) + budget_wait_s

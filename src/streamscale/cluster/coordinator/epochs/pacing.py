@@ -260,18 +260,22 @@ class EpochPacer:
             self._adapt_epoch_length()
         return True
 
-    def get_record_limits(self, epoch: int) -> dict[str, int]:
-        """Return the number of records that each source may read in epoch, in each of its workers."""
-        limits = {source: self.get_limit(source, epoch, count) for source, count in self._reader_counts.items()}
+    def get_record_limits(self, epoch: int, spacing_s: float = 0.0) -> dict[str, int]:
+        """Return the number of records that each source may read in epoch, in each of its workers.
+
+        spacing_s is that of StartEpoch. A long epoch may hold the work of the usual ones that it replaces.
+        """
+        scale = max(1.0, spacing_s / _MAX_EPOCH_LENGTH_S)
+        limits = {source: self.get_limit(source, epoch, count, scale) for source, count in self._reader_counts.items()}
         self._record_limit = min(limits.values(), default=0)
         return limits
 
-    def get_limit(self, origin: str, epoch: int, worker_count: int) -> int:
+    def get_limit(self, origin: str, epoch: int, worker_count: int, scale: float = 1.0) -> int:
         """Return the number of records that each of an origin's worker_count workers may read or fire in epoch."""
         cost, max_count = self._costs.get(origin), self.bounds.get_limit(origin, worker_count)
         if cost is None or not cost.is_measured:
             return min(max_count, INITIAL_RECORD_LIMIT)
-        factor = self._get_work_factor(cost, epoch) * (self._ramp_factors[0] if self._ramp_factors else 1.0)
+        factor = scale * self._get_work_factor(cost, epoch) * (self._ramp_factors[0] if self._ramp_factors else 1.0)
         length_s = self._get_work_length_s(cost)
         record_count = factor * (length_s - cost.fixed_cost_s - cost.search_s) * cost.get_record_rate() / worker_count
         record_count = min(record_count, self._restore_limits.get(origin, math.inf) / worker_count)
