@@ -1,12 +1,15 @@
 """Interval joins, against a plain reference."""
 
 import tempfile
+import tracemalloc
 from collections import Counter, defaultdict
 
 import pytest
 
 from streamscale import Job
 from streamscale.connectors import JsonLinesSource
+from streamscale.engine.collections import pages
+from streamscale.engine.operators import joins
 from streamscale.errors import InvalidInputError
 from streamscale.submission.key_signatures import build_job_graph
 from streamscale.testing import start_job
@@ -136,10 +139,27 @@ def test_watermark_removes_all_state(how):
     assert store.get_key_group_bytes().sum() == 0
 
 
-def test_failed_result_is_one_dead_letter_and_changes_no_record():
+@pytest.mark.parametrize("is_matched", [True, False])
+def test_pairs_of_a_large_key_are_not_all_in_memory(monkeypatch, is_matched):
+    monkeypatch.setattr(joins, "_MAX_PAIR_BYTES", 100_000)
+    monkeypatch.setattr(pages, "MAX_CACHED_BYTES", 100_000)
+    run = start_job(define_join(how="left", result=lambda left, right: (left["text"][:5], right is not None)))
+    run.send("left", [{"key": "a", "at": 1000, "text": f"{index:05}" * 4000} for index in range(1000)])
+    tracemalloc.start()
+    try:
+        send_times(run, "right", 1000) if is_matched else run.advance_time(10**6)
+        assert tracemalloc.get_traced_memory()[1] < 5_000_000  # The key has 20 MB.
+    finally:
+        tracemalloc.stop()
+    assert [result for _, result in run.read_output("out")] == [(f"{index:05}", is_matched) for index in range(1000)]
+
+
+@pytest.mark.parametrize("max_pair_bytes", [0, 10**6])
+def test_failed_result_is_one_dead_letter_and_changes_no_record(monkeypatch, max_pair_bytes):
     def build_result(left, right):
         return left.pop("at") / (right.pop("at") - 2000)
 
+    monkeypatch.setattr(joins, "_MAX_PAIR_BYTES", max_pair_bytes)
     run = start_job(define_join(result=build_result, on_error="dead_letter"))
     send_times(run, "right", 1000, 2000, 3000)
     send_times(run, "left", 1000)

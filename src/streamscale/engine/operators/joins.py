@@ -5,9 +5,10 @@ match. A subkey is the prefix of its range, the event time in fixed width, and t
 KeyHeader.first_index is the latest number, and KeyHeader.timer_ms the time at which all records have expired.
 """
 
+import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from typing import Any, Literal
+from contextlib import contextmanager, suppress
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 
@@ -32,6 +33,7 @@ from streamscale.graph.key_groups import hash_keys
 from streamscale.graph.watermark import END_OF_TIME_MS
 from streamscale.records.batch import Array, Batch, Key
 from streamscale.records.ordering import OrderedBatch, order_fired_records
+from streamscale.records.result_copies import copy_result
 
 JoinType = Literal["inner", "left"]
 
@@ -40,8 +42,30 @@ _LEFT, _RIGHT, _UNMATCHED = b"l", b"r", b"u"
 _TIME_OFFSET_MS, _TIME_DIGIT_COUNT = 1 << 63, 16
 _BOUND_FORMAT, _SUBKEY_FORMAT = b"%b%016x", b"%b%016x%012x"
 _MIN_EXPIRY_DELAY_MS = 10_000
+_MAX_PAIR_BYTES = 8 << 20
 
 _Pair = tuple[bytes, bytes | None]  # the left and the right record
+
+
+class _EarlyResult(NamedTuple):
+    record: Any
+
+
+class _PairList:
+    """Beyond _MAX_PAIR_BYTES it keeps a pair's result instead, since a record's matches may exceed memory."""
+
+    def __init__(self, result: Callable[[Any, Any], Any], step: OperatorStep) -> None:
+        self.entries: list[_Pair | _EarlyResult] = []
+        self._result, self._step, self._size_bytes = result, step, 0
+
+    def add_pair(self, left: bytes, right: bytes | None) -> None:
+        self.entries.append(pair := (left, right))
+        self._size_bytes += len(left) + len(right or b"")
+        if self._size_bytes > _MAX_PAIR_BYTES:
+            with suppress(Exception):  # The pair stays, and its second call is handled like any other.
+                self.entries[-1] = _EarlyResult(copy_result(self._result(*_decode_records(pair))))
+            if time.monotonic() >= self._step.progress_due_s:
+                self._step.report_calls(self._step.call_count - self._step.loop_start_count)
 
 
 class JoinOperator(TimedOperator):
@@ -86,16 +110,16 @@ class JoinOperator(TimedOperator):
             indexes, times_ms, pairs = self._add_records(
                 records, [trees[each] for each in state.key_indexes.tolist()], step
             )
-        arguments = order_emitted(records, indexes, pairs, step)
+        arguments = order_emitted(records, indexes, pairs.entries, step)
         arguments.remove_join_sides()
         arguments.batch.times_ms = np.maximum(arguments.batch.times_ms, np.array(times_ms, np.int64))
         return self._build_results(arguments, step)
 
     def _add_records(
         self, records: OrderedBatch, trees: list[PageTree], step: OperatorStep
-    ) -> tuple[list[int], list[int], list[_Pair]]:
+    ) -> tuple[list[int], list[int], _PairList]:
         """Return, for each pair, the index of the record that arrived last, the time of the other one, and the pair."""
-        indexes, times_ms, pairs = list[int](), list[int](), list[_Pair]()
+        indexes, times_ms, pairs = list[int](), list[int](), _PairList(self._result, step)
         # By side: its prefix and lifetime, and the prefix and the range of times of its matches.
         sides = (
             (_LEFT, self._lifetimes_ms[_LEFT], _RIGHT, self._lower_ms, self._upper_ms + 1),
@@ -105,18 +129,19 @@ class JoinOperator(TimedOperator):
         for index, (tree, record, time_ms, is_right) in step.track_progress(zip(trees, *columns, strict=True)):
             prefix, lifetime_ms, other, start_ms, end_ms = sides[is_right]
             header, content, position = tree.header, encode_held_record(record), time_ms + _TIME_OFFSET_MS
-            matches = None
+            has_match = False
             if tree.may_have_range(other):
                 low, high = _BOUND_FORMAT % (other, position + start_ms), _BOUND_FORMAT % (other, position + end_ms)
-                for subkey, stored in (matches := tree.list_entries(low, high)):
+                for subkey, stored in (tree.iterate_entries if header.height else tree.list_entries)(low, high):
                     indexes.append(index)
                     times_ms.append(_decode_time_ms(subkey))
-                    pairs.append((stored, content) if is_right else (content, stored))
-                if matches and is_right and self._is_left_join:
+                    pairs.add_pair(stored if is_right else content, content if is_right else stored)
+                    has_match = True
+                if has_match and is_right and self._is_left_join:
                     tree.delete_range(_UNMATCHED + low[1:], _UNMATCHED + high[1:])
             header.first_index += 1
             tree.put_value(subkey := _SUBKEY_FORMAT % (prefix, position, header.first_index), content)
-            if self._is_left_join and not (is_right or matches):
+            if self._is_left_join and not (is_right or has_match):
                 tree.put_value(_UNMATCHED + subkey[1:], b"")
             if header.timer_ms is None or header.timer_ms < time_ms + lifetime_ms:
                 header.timer_ms = time_ms + lifetime_ms
@@ -125,7 +150,7 @@ class JoinOperator(TimedOperator):
     def _fire_rows(self, rows: Array, step: OperatorStep) -> OrderedBatch:
         watermark, lifetime_ms = step.watermark.current, self._lifetimes_ms[_LEFT]
         timers: dict[tuple[Key, int], int] = {}  # the index of each key and time at which records have no match
-        indexes, pairs = list[int](), list[_Pair]()
+        indexes, pairs = list[int](), _PairList(self._result, step)
         with open_rows(self, rows) as state, self._open_trees(state, step) as trees:
             is_covered = watermark.select_covered(np.array(watermark.time_ms), hash_keys(state.keys)[0]).tolist()
             limits_ms = watermark.time_ms - 1, watermark.time_ms
@@ -135,13 +160,13 @@ class JoinOperator(TimedOperator):
                     end = _encode_bound(_UNMATCHED, limits_ms[is_covered[key_index]] - lifetime_ms + 1)
                     for subkey, _ in tree.list_entries(_UNMATCHED, end):
                         indexes.append(timers.setdefault((key, _decode_time_ms(subkey) + lifetime_ms), len(timers)))
-                        pairs.append((tree.get_value(_LEFT + subkey[1:]) or b"", None))
+                        pairs.add_pair(tree.get_value(_LEFT + subkey[1:]) or b"", None)
                     tree.delete_range(_UNMATCHED, end)
                 _trim_tree(tree, bounds[is_covered[key_index]])
         step.fired_count += max(len(rows), len(timers))
         batch = Batch.from_columns([key for key, _ in timers], [time_ms for _, time_ms in timers])
         fired = order_fired_records(batch, step.operator_index)
-        return self._build_results(order_emitted(fired, indexes, pairs, step), step)
+        return self._build_results(order_emitted(fired, indexes, pairs.entries, step), step)
 
     @contextmanager
     def _open_trees(self, state: BatchState, step: OperatorStep) -> Iterator[list[PageTree]]:
@@ -176,10 +201,12 @@ class JoinOperator(TimedOperator):
         ]
 
     def _build_results(self, pairs: OrderedBatch, step: OperatorStep) -> OrderedBatch:
-        def build_result(pair: _Pair) -> Any:
-            return self._result(*_decode_records(pair))
+        def build_result(pair: _Pair | _EarlyResult) -> Any:
+            return pair.record if isinstance(pair, _EarlyResult) else self._result(*_decode_records(pair))
 
-        def describe_pair(pair: _Pair) -> dict[str, Any]:
+        def describe_pair(pair: _Pair | _EarlyResult) -> dict[str, Any]:
+            if isinstance(pair, _EarlyResult):  # It is nested too deeply.
+                return {}
             return dict(zip(("left", "right"), _decode_records(pair), strict=True))
 
         return build_results(build_result, describe_pair, pairs, step, self.on_error)

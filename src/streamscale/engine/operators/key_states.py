@@ -295,7 +295,7 @@ def encode_key_header(header: KeyHeader) -> bytes:
 
 
 def decode_key_header(content: bytes) -> KeyHeader:
-    return _decode_header(content[len(KEY_HEADER_PREFIX) :])
+    return _decode_header(memoryview(content)[len(KEY_HEADER_PREFIX) :])
 
 
 def has_header(context: KeyContext[Any]) -> bool:
