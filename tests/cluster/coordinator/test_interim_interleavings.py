@@ -10,6 +10,7 @@ from streamscale.cluster.coordinator.rescaling import interim
 from streamscale.cluster.coordinator.rescaling.planning import AssignmentPlanner
 from streamscale.cluster.coordinator.rescaling.requests import WITHDRAWAL_REASON
 from streamscale.cluster.coordinator.rescaling.rescale import Rescale
+from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from streamscale.graph.assignment import Slot
 from tests.cluster.coordinator.simulation.cluster import NODE_IDS, parse_placement, run_checked_job
 from tests.cluster.coordinator.simulation.faults import RandomRun, run_random_faults
@@ -57,6 +58,12 @@ def test_promises_hold_after_an_abort_at_each_stage(monkeypatch):
         counts["rescale with filled loans"] += any(moves.key_groups for moves in loans.values())
         initialize(planner, context, request, loans)
 
+    def count_renewals(planner, epoch):
+        counts["renewed loans"] += bool(shift := renew_loans(planner, epoch))
+        return shift
+
+    renew_loans = ShiftPlanner.renew_kept_loans
+    monkeypatch.setattr(ShiftPlanner, "renew_kept_loans", count_renewals)
     monkeypatch.setattr(Rescale, "abort", count_aborts)
     monkeypatch.setattr(AssignmentPlanner, "__init__", count_resumptions)
     for seed in range(60):
@@ -70,7 +77,15 @@ def test_promises_hold_after_an_abort_at_each_stage(monkeypatch):
         ("kept loans", "fault"),
         ("final switch", "fault"),
         "rescale with filled loans",
+        "renewed loans",
     }
+
+
+def test_switch_that_does_not_renew_the_kept_loans_breaks_the_protocol(monkeypatch):
+    monkeypatch.setattr(ShiftPlanner, "renew_kept_loans", lambda _planner, _epoch: {})
+    with pytest.raises(AssertionError, match="neither prefetched nor borrowed"):
+        for seed in range(300):
+            run_random_faults(seed, has_shifts=True, run_type=ScaleUpRun)
 
 
 @pytest.fixture

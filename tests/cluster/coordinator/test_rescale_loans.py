@@ -70,7 +70,12 @@ def test_empty_subtask_borrows_ahead_of_its_download_and_keeps_its_loans():
     rescale.finish_filling_if_due(0.0)
     assert (rescale.get_prefetch_epoch(), rescale.kept_bytes) == (13, 8 * KEY_GROUP_BYTES)
     assert rescale.get_kept_loans()["count"].apply_to(loans.owners)[::8].tolist() == [0, 2, 1]
-    assert apply_shift(loans, rescale, 20, {8: 0}) == 0
+    assert apply_shift(loans, rescale, 20, {8: 0, 9: 0}) == 2
+    assert apply_shift(loans, rescale, 21, {8: 1}) == 0
+    assert apply_shift(loans, rescale, 22, {8: 2}) == 1
+    assert rescale.get_prefetch_epoch() == 13
+    assert np.flatnonzero(loans.select_fill_candidates()).tolist() == [9]
+    assert rescale.plan_final_holders()["count"].tolist() == loans.next_owners.tolist()
 
 
 def plan_fill(loans, added_cost=2.1, is_measured=True, free_bytes=math.inf):

@@ -216,3 +216,50 @@ def run_history(cluster, workload, may_skip_prefetch):
     cluster.replace_all_stores()
     cluster.restore(draw_owners(cluster))
     cluster.verify_state()
+
+
+def rescale_with_renewed_loans(cluster, workload):
+    """Kept loans return during the prefetch, and are lent again one uncommitted checkpoint before the switch."""
+    random, owners = cluster.random, draw_owners(cluster)
+    cluster.run_checkpoint([])
+    cluster.shift_key_groups(np.full(KEY_GROUP_COUNT, NO_BORROWER))
+    cluster.run_checkpoint([])
+    is_kept = (random.random(KEY_GROUP_COUNT) < 0.6) & (owners != cluster.owners)
+    cluster.shift_key_groups(kept_borrowers := np.where(is_kept, owners, NO_BORROWER))
+    run_checkpoints(cluster, workload, random.integers(1, 4))
+    cluster.run_checkpoint([])
+    since_epoch = (cluster.prefetch if random.random() < 0.5 else cluster.prefetch_from_owners)(owners, 0)
+    for index in range(random.integers(1, 5)):
+        run_checkpoints(cluster, workload, random.integers(1, 3), allow_new_bases=index == 0)
+        cluster.shift_key_groups(np.where(random.random(KEY_GROUP_COUNT) < 0.5, kept_borrowers, NO_BORROWER))
+    cluster.wait_for_prefetch(since_epoch)
+    run_checkpoints(cluster, workload, 1, allow_new_bases=False)
+    cluster.shift_key_groups(kept_borrowers)
+    run_checkpoints(cluster, workload, 1, allow_new_bases=False, may_commit=False)
+    cluster.switch_owners(owners, since_epoch)
+    run_checkpoints(cluster, workload, 1, allow_new_bases=False, may_commit=False)
+    if random.random() < 0.4:
+        return fail_attempt(cluster)
+    cluster.commit()
+    cluster.drop_unowned()
+
+
+@pytest.mark.parametrize("cluster", range(500, 506), indirect=True)
+def test_random_rescales_with_renewed_loans_match_a_dictionary(cluster, monkeypatch):
+    random = cluster.random
+    if random.random() < 0.3:
+        use_patches(cluster, monkeypatch)
+    elif random.random() < 0.3:
+        cluster.limit_disk(90_000)
+    cluster.upload_probability, cluster.copying_workers = 0.4, set(range(WORKER_COUNT))
+    options = {"rewrite_fraction": random.choice([0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
+    workload = random.choice([30, 200]), options
+    cluster.run_checkpoint(range(300))
+    for _ in range(8):
+        rescale_with_renewed_loans(cluster, workload)
+        run_checkpoints(cluster, workload, random.integers(6))
+        cluster.collect_garbage()
+        cluster.verify_state(random.choice([100, 1000]))
+    cluster.replace_all_stores()
+    cluster.restore(draw_owners(cluster))
+    cluster.verify_state()

@@ -115,6 +115,8 @@ class RandomShifts:
             planner.end_rescale()
             return harness.cancel_prefetch()
         harness.start_epoch(get_watermark_ms(harness), is_checkpoint=True)
+        if shift := planner.renew_kept_loans(harness.epoch + 1):
+            harness.start_epoch(get_watermark_ms(harness), is_checkpoint=True, shift=shift)
         harness.assignment = target
         shifts = planner.switch_assignment(harness.epoch + 1, target, is_peer_copy, 0.0)
         fields = dict(zip(["shift", "moving_loans", "continued_loans"], shifts, strict=True))

@@ -373,7 +373,11 @@ class Attempt:
             shift, deferred_groups = self.shifts.plan_shift(
                 epoch, self.epochs.processed_epoch, not self.epochs.has_discovered_partitions(), now_s
             )
-        elif isinstance(switch := self.phase, phases.SwitchScheduled) and follows_checkpoint:
+        elif (
+            isinstance(switch := self.phase, phases.SwitchScheduled)
+            and follows_checkpoint
+            and not (shift := self.shifts.renew_kept_loans(epoch))
+        ):
             shift, moving_loans, continued_loans = self.shifts.switch_assignment(
                 epoch, switch.assignment, switch.has_peer_copies, now_s
             )

@@ -169,7 +169,7 @@ class ModelWorker:
         self._has_peer_copy = False
         for key_group in set(np.flatnonzero(added).tolist()) - set(self._list_owned("count")):
             if key_group in self._kept:
-                assert key_group in self._list_held("count"), "a key group is neither prefetched nor borrowed"
+                assert key_group in self._shifted_epochs, "a key group is neither prefetched nor borrowed"
                 continue
             is_settled = self._shifted_epochs.get(key_group, 0) <= self._committed_epoch
             assert is_settled and key_group not in self._list_held("count"), "a prefetch replaces a loan"
@@ -187,8 +187,9 @@ class ModelWorker:
         self._shifted_epochs |= dict.fromkeys(held ^ now_held, start.epoch)
         if self._next_assignment:
             added = set(np.flatnonzero(self._next_assignment.get_owned_mask("count", self._slot)).tolist())
-            assert not added & (now_held - held - set(self._list_owned("count"))), "a loan replaces a prefetch"
-            assert not self._kept & (now_held ^ held), "a kept loan moves"
+            borrowed = now_held - held - set(self._list_owned("count"))
+            assert not added & borrowed - self._kept, "a loan replaces a prefetch"
+            assert not self._kept & borrowed - added, "a third worker borrows a kept loan"
         if self._committed_epoch < self._switch_epoch:
             assert not self._previously_owned & now_held - set(self._list_owned("count")), "a loan replaces old rows"
         return held - now_held, now_held - held
@@ -203,6 +204,9 @@ class ModelWorker:
         next_owners = map_owning_workers(self._next_assignment, "count", self._assignment)
         senders = start.moving_loans["count"].apply_to(owners) if "count" in start.moving_loans else owners
         assert (senders == holders)[owners != next_owners].all(), "a sender does not hold its key group"
+        assert (holders == next_owners)[list(self._kept)].all(), "a key group is neither prefetched nor borrowed"
+        shifted = start.shift["count"].key_groups if "count" in start.shift else b""
+        assert self._kept.isdisjoint(np.frombuffer(shifted, "<u2").tolist()), "a kept loan moves at the switch"
         is_direct = (senders != owners) & (senders != next_owners)
         assert not (self._has_peer_copy and is_direct.any()), "a borrower hands over after a copy from its lender"
 

@@ -1,7 +1,8 @@
 """What a rescale asks of the loans until its switch. No I/O. See journal/scale-up-loans.md.
 
 First the subtasks that own nothing borrow the key groups that they will own, and download their values. They keep
-those at the switch. Any other worker returns what it must prefetch, since a store has one copy of a key group.
+those at the switch, and until then may return and borrow them again.
+Any other worker returns what it must prefetch, since a store has one copy of a key group.
 """
 
 import math
@@ -41,7 +42,7 @@ class _Download:
 
 
 class RescaleLoans:
-    """It sets next_owners and is_filling of each GroupLoans. last_epoch is that of the latest shift."""
+    """It sets next_owners, is_filling and is_fillable of each GroupLoans. last_epoch is that of the latest shift."""
 
     def __init__(
         self,
@@ -70,7 +71,7 @@ class RescaleLoans:
         for group, each in loans.items():
             each.next_owners, each.is_filling = map_owning_workers(target, group, current), bool(each.is_empty.any())
             if group in self._loans:
-                each.is_filled[:] = False
+                each.is_filled[:], each.is_fillable[:] = False, True
                 each.excluded_borrowers, remaining = each.next_owners, set(target.placement[group])
                 self._is_leaving[group] = np.array([slot not in remaining for slot in self._workers[group]])
         self.is_filling = any(each.is_filling for each in self._loans.values())
@@ -80,11 +81,17 @@ class RescaleLoans:
         return math.inf if self.is_filling or self._has_due_returns() else self._prefetch_epoch
 
     def get_kept_loans(self) -> Shift:
-        """Return the loans that need no prefetch. They stay as they are until the switch."""
+        """Return the key groups that need no prefetch, each with the worker that must hold it at the switch."""
         return {
-            group: describe_moves(each.owners, np.where(self._kept[group], each.holders, each.owners))
+            group: describe_moves(each.owners, np.where(self._kept[group], each.next_owners, each.owners))
             for group, each in self._loans.items()
             if self._kept[group].any()
+        }
+
+    def plan_final_holders(self) -> dict[str, Holders]:
+        """Return the holders that lend all kept key groups again. A checkpoint must separate that from the switch."""
+        return {
+            group: np.where(self._kept[group], each.next_owners, each.holders) for group, each in self._loans.items()
         }
 
     def count_moving_loan_bytes(self) -> int:
@@ -120,10 +127,12 @@ class RescaleLoans:
         return free_bytes
 
     def adjust_holders(self, group: str, holders: Holders) -> None:
-        """Undo the planned moves of kept loans, and add some of the returns that the prefetch waits for."""
+        """Undo loans of kept key groups to third workers, and add some of the returns that the prefetch waits for."""
         if (loans := self._loans.get(group)) is None:
             return
-        np.copyto(holders, loans.holders, where=self._kept[group])
+        np.copyto(
+            holders, loans.holders, where=self._kept[group] & (holders != loans.owners) & (holders != loans.next_owners)
+        )
         used_bytes = np.zeros(loans.worker_count)
         for key_group in np.flatnonzero(self._select_due_returns(group)).tolist():
             workers = [loans.owners[key_group], loans.holders[key_group]]
@@ -137,7 +146,8 @@ class RescaleLoans:
             return
         self._unsettled_groups.add(group)
         is_moved = (holders != loans.holders) & (loans.next_owners != loans.owners)
-        if (is_moved & ((holders == loans.next_owners) | (loans.holders == loans.next_owners))).any():
+        is_prefetched = is_moved & ~self._kept[group]
+        if (is_prefetched & ((holders == loans.next_owners) | (loans.holders == loans.next_owners))).any():
             self._prefetch_epoch = max(self._prefetch_epoch, epoch)
         is_lent = is_moved & loans.is_empty[holders]
         for worker in np.unique(holders[is_lent]).tolist():
@@ -152,11 +162,12 @@ class RescaleLoans:
         if is_downloading and now_s < self._progress_at_s + _DOWNLOAD_TIMEOUT_S:
             return
         self.is_filling = False
+        self._unfinished.clear()
         for group, loans in self._loans.items():
             is_complete = [self._downloads[group, worker].is_complete() for worker in range(loans.worker_count)]
             self._kept[group] = (loans.holders == loans.next_owners) & (loans.is_empty & is_complete)[loans.holders]
             self.kept_bytes += int(loans.state_bytes[self._kept[group]].sum())
-            loans.is_filling = False
+            loans.is_fillable[:] = self._kept[group]
 
     def _record_progress(self, group: str, worker: int, now_s: float) -> None:
         if (group, worker) in self._unfinished:
@@ -170,7 +181,7 @@ class RescaleLoans:
         """A borrower that leaves hands the other key groups over to their next owners."""
         loans = self._loans[group]
         is_prefetched = (loans.holders == loans.next_owners) & ~self._kept[group]
-        is_prefetched &= ~(loans.is_empty[loans.holders] & loans.is_filling)
+        is_prefetched &= ~(loans.is_empty[loans.holders] & self.is_filling)
         is_left_behind = self._is_leaving[group][loans.holders] & (loans.next_owners == loans.owners)
         is_due: KeyGroupMask = (loans.holders != loans.owners) & (is_prefetched | is_left_behind)
         return is_due

@@ -35,6 +35,8 @@ MAX_FINAL_ROUND_S = 10.0
 # The switch replaces a round if no worker and no node has to send and receive more bytes than this.
 MAX_HANDOVER_BYTES = 4 << 20
 MAX_NODE_HANDOVER_BYTES = 32 << 20
+# Of MAX_HANDOVER_BYTES. A worker on a slow node copies at most that in about 0.2 s, and leaves more to the store.
+_MAX_SLOW_COPY_RATIO = 16
 # The changes during a shorter copy are left to the switch.
 MAX_LAST_COPY_DURATION_S = 2.0
 # A large change to a wide job is about 0.5 MB per node. Sent to all at once, it would delay their epochs by a second.
@@ -50,6 +52,7 @@ class _Remainder(NamedTuple):
     worker_bytes: int  # the most that any worker would send and receive in a handover
     node_bytes: int  # the most that any node would
     peer_copy_duration_s: float
+    slow_worker_bytes: float  # like worker_bytes, on the slow nodes, and divided by their speeds
 
 
 class PrefetchRounds:
@@ -119,7 +122,7 @@ class PrefetchRounds:
         """Start a round, unless the switch can replace it or the rounds have stopped getting shorter."""
         durations_s, committed_epoch = self._durations_s, self._context.committed.epoch
         reads = select_reads(self._context, self._target, self._sources, self.epoch)
-        total_bytes, worker_bytes, node_bytes, copy_duration_s = self._estimate_remainder(reads)
+        total_bytes, worker_bytes, node_bytes, copy_duration_s, slow_worker_bytes = self._estimate_remainder(reads)
         # A worker that needs a small part of a segment reads the rest too, or spends a request on that part.
         is_request_bound = REQUEST_COST_BYTES * sum(len(each.segment_indexes) for each in reads) > total_bytes
         # All of a job's reads share the store's link, whereas copies use many links.
@@ -136,16 +139,14 @@ class PrefetchRounds:
         elif self.has_peer_copies or (
             prefers_peers
             and worker_bytes <= MAX_PEER_COPY_BYTES
-            and not (self._involves_slow_node() or self._moves_large_loans())
+            and slow_worker_bytes <= _MAX_SLOW_COPY_RATIO * MAX_HANDOVER_BYTES
+            and not self._moves_large_loans()
         ):
             self.has_peer_copies, self._is_last_round = True, copy_duration_s <= MAX_LAST_COPY_DURATION_S
             peer_copy = PeerCopy(self.epoch, copy_duration_s, math.ceil(worker_bytes / COPY_PART_BYTES))
             self._start_round(committed_epoch, {}, peer_copy, now_s)
         else:
             self._start_round(committed_epoch, group_reads_by_slot(reads, self._target), None, now_s)
-
-    def _involves_slow_node(self) -> bool:
-        return any(self._target.node_speeds.get(slot.node_id, 1.0) < SLOW_NODE_SPEED for slot in self._involved_slots)
 
     def _moves_large_loans(self) -> bool:
         """After a peer copy, the switch would have to return them."""
@@ -198,7 +199,11 @@ class PrefetchRounds:
             for index, reservation in node.items()
         ]
         duration_s = max(*worker_times_s, estimate_transfer_s(max_node_bytes))
-        return _Remainder(total_bytes, max_worker_bytes, max_node_bytes, duration_s)
+        speeds = {node_id: each for node_id, each in self._target.node_speeds.items() if each < SLOW_NODE_SPEED}
+        slow_bytes = [
+            size / max(1e-3, speeds[slot.node_id]) for slot, size in worker_bytes.items() if slot.node_id in speeds
+        ]
+        return _Remainder(total_bytes, max_worker_bytes, max_node_bytes, duration_s, max(slow_bytes, default=0))
 
 
 def _split_by_node(segments: dict[Slot, list[SegmentRef]], command_bytes: int) -> list[dict[Slot, list[SegmentRef]]]:

@@ -54,6 +54,7 @@ class GroupLoans:
         self.excluded_borrowers = owners
         # During a rescale: the owners after its switch, and whether the empty ones among them borrow their key groups.
         self.next_owners, self.is_filling = owners, False
+        self.is_fillable = np.ones(len(owners), bool)  # False for those that a prefetch loads instead
         self.is_filled = np.zeros(worker_count, bool)  # a shift has lent it all that it could take of those
         self._order = owners.argsort(kind="stable")
         self._bounds = owners[self._order].searchsorted(np.arange(worker_count + 1))
@@ -83,7 +84,7 @@ class GroupLoans:
 
     def select_fill_candidates(self) -> KeyGroupMask:
         """Return the key groups that their owner holds, and that an empty worker will own."""
-        is_available: KeyGroupMask = self.holders == self.owners
+        is_available: KeyGroupMask = (self.holders == self.owners) & self.is_fillable
         return is_available & np.isin(self.next_owners, np.flatnonzero(self.is_empty))
 
 

@@ -161,6 +161,10 @@ class ShiftPlanner:
     def get_prefetch_epoch(self) -> float:
         return self.rescale.get_prefetch_epoch() if self.rescale else 0
 
+    def renew_kept_loans(self, epoch: int) -> Shift:
+        """Return the shift that must precede the switch, which is applied. No shift may be deferred."""
+        return self._apply_holders(epoch, self.rescale.plan_final_holders()) if self.rescale else {}
+
     def switch_assignment(
         self, epoch: int, target: Assignment, has_peer_copies: bool, now_s: float
     ) -> tuple[Shift, Shift, Shift]:
