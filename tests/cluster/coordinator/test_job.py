@@ -450,8 +450,9 @@ def test_slow_node_does_not_copy_its_state(cluster, monkeypatch, speed, expected
     assert f"prefetch round 1 loads from {expected_origin}" in cluster.log_messages
 
 
-def test_slow_node_copies_little_state(cluster, monkeypatch):
-    for name, limit in {"MAX_NODE_HANDOVER_BYTES": 0, "REQUEST_COST_BYTES": 1 << 40}.items():
+def test_slow_node_copies_state_that_a_handover_could_move(cluster, monkeypatch):
+    large_limits = dict.fromkeys(["MAX_HANDOVER_BYTES", "REQUEST_COST_BYTES", "MAX_PEER_COPY_BYTES"], 1 << 40)
+    for name, limit in {"MAX_NODE_HANDOVER_BYTES": 0, **large_limits}.items():
         monkeypatch.setattr(f"streamscale.cluster.coordinator.rescaling.prefetch.{name}", limit)
     cluster.run_rescale(parse_placement("a0", "a1 c0"), node_speeds={"b": 0.5})
     assert "prefetch round 1 loads from the old owners" in cluster.log_messages
