@@ -159,6 +159,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Tuning the policy on random scenarios](random-scenarios.md)
 - [Time over the target after a lost node](recovery-time.md)
 - [Review of the tests that were removed after 0.5](removed-tests.md)
+- [Which known issues gave a wrong answer](known-issue-review.md)
 - [Rescale and recovery runs up to b37c352](rescale-runs.md)
 - [The results of release 0.2 (a741d73)](second-round-results.md)
 - [Days of up to 3,000 subtasks, and the runs on 60 machines](wide-day-runs.md)
