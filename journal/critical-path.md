@@ -160,3 +160,4 @@ What stands in the way, worst first:
 6. With epochs of 0.2 s, does the full size keep up with 2 TB and the default policy, and how long does a destroyed machine stop it?
 7. At the full size, is the rate limited by the window or by the shifts themselves, whose transfers and reads were 29% of the path? Four tenths of it, with the same load and state
    for each machine, alternate both settings, first at the input rate and then under a backlog.
+8. With [warm copies](warm-copies.md), do shifts raise the rate instead of lowering it, and what do their downloads cost the store? A quarter of the full size, with the default policy and a destroyed machine.
