@@ -14,9 +14,9 @@ def create_loans(key_group_bytes=4 << 20):
     return loans
 
 
-def plan_shift(loans, serving_rate, now_s=0.0):
+def plan_shift(loans, serving_rate, now_s=0.0, nodes=range(WORKER_COUNT)):
     loads, unlimited = COSTS * loans.shares, np.full((2, WORKER_COUNT), 1e12)
-    limits = WorkerLimits(loads, loads.copy(), *unlimited, np.full(WORKER_COUNT, serving_rate))
+    limits = WorkerLimits(loads, loads.copy(), *unlimited, np.full(WORKER_COUNT, serving_rate), np.array(nodes))
     balancer = GroupBalancer(loans, GroupCosts(COSTS, COSTS, 0.0, 0.0, READ_RATE), limits, now_s)
     loans.holders = balancer.plan_holders()
     loans.update_shares()
@@ -53,3 +53,8 @@ def test_old_copy_is_downloaded_again_before_its_loan():
 def test_few_values_need_no_download_however_often_they_are_read():
     assert not plan_shift(loans := create_loans(key_group_bytes=1000), serving_rate=3e6)
     assert COSTS[0] * loans.shares[0] < 1
+
+
+def test_node_gets_one_download_and_a_busy_node_none():
+    requests = plan_shift(create_loans(), serving_rate=0.0, nodes=[0, 1, 1, -1, -1, 2])
+    assert [request.borrower for request in requests] == [1, 5]

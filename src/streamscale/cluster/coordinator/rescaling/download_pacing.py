@@ -59,6 +59,9 @@ class DownloadPacer:
     def has_restores(self) -> bool:
         return bool(self._restoring_slots)
 
+    def list_downloading_slots(self) -> set[Slot]:
+        return self._restoring_slots | self._prefetching_slots
+
     def start_prefetch(self, slots: Iterable[Slot]) -> DownloadLimit:
         """Return the first limit of a round in which slots read from the store."""
         self._prefetching_slots = set(slots)

@@ -43,7 +43,7 @@ class GroupLoans:
         self.owners = self.holders = owners
         self.last_borrowers = owners.copy()
         self.warm_until_s = np.full(len(owners), -np.inf)  # the last borrower has downloaded its values
-        self.download_counts = np.zeros(worker_count, np.int64)  # the unfinished ones by or for each worker
+        self.download_counts = np.zeros(worker_count, np.int64)  # the unfinished ones, by lender
         self.lent_at_s = np.zeros(len(owners))
         self.moved_epochs = np.zeros(len(owners), np.int64)  # the latest that began with a move of each key group
         self.worker_count = worker_count
@@ -97,6 +97,8 @@ class WorkerLimits:
     transfer_budgets_s: Floats  # for this shift
     free_bytes: Floats  # for borrowed state
     serving_rates: Floats  # the further bytes per second that it may send to borrowers
+    # The index of its node, or -1 if that cannot start a download. Without it, no worker can.
+    download_nodes: NDArray[np.int64] | None = None
 
 
 class GroupCosts(NamedTuple):
@@ -225,7 +227,7 @@ class GroupBalancer:
     def _request_copies(self, lender: int, borrower: int, max_fraction: float) -> float:
         """Return the fraction of the group's records that the borrower can take after its download."""
         loans, limits = self._loans, self._limits
-        if loans.download_counts[borrower] or any(each.borrower == borrower for each in self.copy_requests):
+        if (nodes := limits.download_nodes) is None or nodes[borrower] < 0:
             return 0.0
         candidates = self._select_loan(lender, borrower, max_fraction)[0]
         sizes = loans.state_bytes[candidates].cumsum()
@@ -233,7 +235,7 @@ class GroupBalancer:
         max_bytes = min(max(_MAX_COPY_BYTES, sizes[:1].sum()), limits.free_bytes[borrower] / 2)
         if len(chosen := candidates[sizes <= max_bytes]):
             self.copy_requests.append(CopyRequest(lender, borrower, chosen))
-            self._is_requested[chosen] = True
+            self._is_requested[chosen], nodes[nodes == nodes[borrower]] = True, -1
             limits.free_bytes[borrower] -= loans.state_bytes[chosen].sum()
         return float(loans.fractions[chosen].sum())
 

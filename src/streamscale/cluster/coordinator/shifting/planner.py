@@ -7,6 +7,7 @@ import math
 from collections.abc import Collection, Container, Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.epochs.pacing import CHECKPOINT_INTERVAL_PER_WORKER_S
@@ -289,6 +290,7 @@ class ShiftPlanner:
         )
         slot_loads = self._sum_by_slot(recent_loads), self._sum_by_slot(worst_loads)
         by_slot = np.stack([*slot_loads, budgets_s, free_bytes, serving_rates])
+        can_download = self._select_downloading_nodes()
         for index, (group, loans) in enumerate(self._loans.items()):
             if group not in groups:
                 continue
@@ -299,14 +301,16 @@ class ShiftPlanner:
             group_costs = GroupCosts(
                 recent_loads[members], worst_loads[members], transfers_s[0], transfers_s[1], costs.get_read_rate(index)
             )
-            worker_limits = WorkerLimits(*limits)
+            worker_limits, slots = WorkerLimits(*limits), costs.member_slots[members]
+            worker_limits.download_nodes = np.where(can_download[nodes := costs.slot_nodes[slots]], nodes, -1)
             if self.rescale:
                 worker_limits.free_bytes = self.rescale.limit_borrowers(group, worker_limits.free_bytes)
             previous_rates = worker_limits.serving_rates.copy()
             balancer = GroupBalancer(loans, group_costs, worker_limits, self._updated_at_s)
             holders = balancer.plan_holders()
             costs.expect_serving_rates(index, previous_rates - worker_limits.serving_rates)
-            if balancer.copy_requests and not self._context.download_pacer.is_congested:
+            if balancer.copy_requests:
+                can_download[costs.slot_nodes[slots[[each.borrower for each in balancer.copy_requests]]]] = False
                 self.copy_downloads.start_downloads(group, balancer.copy_requests)
                 self._shifted_at_s = self._updated_at_s
             by_slot[:, costs.member_slots[members]] = limits
@@ -318,6 +322,14 @@ class ShiftPlanner:
             if np.count_nonzero(holders != loans.holders):
                 targets[group] = holders
         return targets
+
+    def _select_downloading_nodes(self) -> NDArray[np.bool_]:
+        """Return whether each node may start to download a warm copy. An empty worker downloads its loans."""
+        costs = self._costs
+        is_free = ~np.isin(costs.node_ids, list(self.copy_downloads.list_busy_node_ids()))
+        is_empty = np.concatenate([loans.is_empty for loans in self._loans.values()])
+        is_free[costs.slot_nodes[costs.member_slots[is_empty]]] = False
+        return is_free & (not self._context.download_pacer.is_congested)
 
     def _get_free_bytes(self) -> Floats:
         """Return, by slot, how much more state it may borrow."""

@@ -20,7 +20,7 @@ _MAX_COPY_AGE_S = 120.0
 
 
 class CopyDownloads:
-    """Those of one generation. A worker downloads for one lender at a time."""
+    """Those of one generation. A node has one download at a time, since its records share the link with it."""
 
     def __init__(self, context: JobContext, assignment: Assignment, loans: Mapping[str, GroupLoans]) -> None:
         self.ordered_bytes = 0
@@ -29,13 +29,13 @@ class CopyDownloads:
         self._loans = loans
         self._pending: dict[tuple[Slot, str], CopyRequest] = {}  # by borrower and forward group
 
+    def list_busy_node_ids(self) -> set[str]:
+        slots = self._context.download_pacer.list_downloading_slots().union(slot for slot, _ in self._pending)
+        return {slot.node_id for slot in slots}
+
     def start_downloads(self, group: str, requests: list[CopyRequest]) -> None:
-        context, loans, slots = (
-            self._context,
-            self._loans[group],
-            list(index_workers(self._assignment.placement[group])),
-        )
-        graph = context.record.graph
+        context, loans, graph = self._context, self._loans[group], self._context.record.graph
+        slots = list(index_workers(self._assignment.placement[group]))
         operators = [
             each.name for each in graph.operators if each.is_stateful and graph.group_names[each.name] == group
         ]
@@ -54,7 +54,7 @@ class CopyDownloads:
             context.workers.broadcast_command(group_by_node([slot]), command)
             self._pending[slot, group] = request
             self.ordered_bytes += int(loans.state_bytes[request.key_groups].sum())
-            loans.download_counts[[request.lender, request.borrower]] += 1
+            loans.download_counts[request.lender] += 1
 
     def handle_reply(self, slot: Slot, reply: CopiesDownloaded, now_s: float) -> None:
         """After a failed one the lender serves the values, whose measured rate then limits further loans."""
@@ -63,7 +63,7 @@ class CopyDownloads:
         ):
             return
         loans, key_groups = self._loans[reply.group], request.key_groups
-        loans.download_counts[[request.lender, request.borrower]] -= 1
+        loans.download_counts[request.lender] -= 1
         key_groups = key_groups[np.isin(loans.holders[key_groups], [request.lender, request.borrower])]
         loans.last_borrowers[key_groups], loans.warm_until_s[key_groups] = request.borrower, now_s + _MAX_COPY_AGE_S
 
