@@ -8,6 +8,7 @@ It prints thousands of events per CPU second of all cluster processes, beside th
 import argparse
 import json
 import os
+import re
 import subprocess
 import tempfile
 import time
@@ -25,8 +26,10 @@ from streamscale.cluster.local import LocalCluster, LocalClusterOptions
 from streamscale.engine.encoding import decode_batch
 from streamscale.storage.factory import open_store
 from tests.support.cluster import submit_file, wait_for_state
+from tests.support.flink.installation import install_flink
 
 TIMEOUT_S = 60
+FLINK_REPEAT_COUNT = 8
 
 
 def write_events(workload, warmup_path, input_path):
@@ -76,16 +79,32 @@ def run_bytewax(python_path, name, paths):
     return float(cpu_s), list(map(json.loads, output_path.read_text().splitlines()))
 
 
+def measure_flink(name, paths, event_count):
+    """Return the CPU seconds for event_count events, once the JVM has compiled the job."""
+    home, directory = install_flink(), paths[0].parent
+    options = re.findall(r"--add-\w+=\S+", (home / "conf" / "config.yaml").read_text())
+    source_path, class_path = Path(__file__).with_name("FlinkJob.java"), f"{home}/lib/*:{directory}"
+    subprocess.run(["javac", "-proc:none", "-cp", class_path, "-d", directory, source_path], check=True)
+    command = ["java", "-Xmx3g", *options, f"-Djava.io.tmpdir={directory}", "-cp", class_path, "FlinkJob"]
+    output = subprocess.check_output(
+        [*command, name, *paths, str(FLINK_REPEAT_COUNT * event_count), directory], text=True
+    )
+    return event_count * float(re.search(r"^cpu_s (\S+)$", output, re.MULTILINE)[1])
+
+
 def measure_workload(name, arguments, directory):
     workload, paths = workloads.WORKLOADS[name], [directory / "warmup.jsonl", directory / "measured.jsonl"]
     write_events(workload, *paths)
     limit_s, *outputs = run_plain_loop(name, *paths)
-    if arguments.bytewax_python:
+    if arguments.flink:
+        cpu_s = measure_flink(name, paths, workload.event_count)
+    elif arguments.bytewax_python:
         cpu_s, records = run_bytewax(arguments.bytewax_python, name, paths)
     else:
         parameters = {"workload": name} | ({"collections": "true"} if arguments.collections else {})
         cpu_s, records = run_streamscale(parameters, paths, list(map(len, outputs)))
-    assert workloads.compute_output_digest(records) == workloads.compute_output_digest(outputs[0] + outputs[1])
+    if not arguments.flink:
+        assert workloads.compute_output_digest(records) == workloads.compute_output_digest(outputs[0] + outputs[1])
     thousands = workload.event_count / 1000
     print(f"{name}: {thousands / cpu_s:.1f} (plain loop {thousands / limit_s:.0f})", flush=True)
 
@@ -95,6 +114,7 @@ def main():
     parser.add_argument("workloads", nargs="+", choices=workloads.WORKLOADS)
     parser.add_argument("--collections", action="store_true", help="use MapState or ListState")
     parser.add_argument("--bytewax-python", help="measure Bytewax, with this interpreter that has it and msgspec")
+    parser.add_argument("--flink", action="store_true", help="measure struct, dict or list in Java on Flink's RocksDB")
     arguments = parser.parse_args()
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.environ.get("PYTHONPATH"), os.getcwd()]))
     for name in arguments.workloads:

@@ -100,9 +100,11 @@ class BatchState:
             if last_indexes is not None:
                 rows, values = rows[last_indexes], np.broadcast_to(values, len(rows))[last_indexes]
             self._store.write(name, rows, values)
-        elif other_types := set(map(type, values)) - {bytes, bytearray, np.bytes_}:
+        elif other_types := (types := set(map(type, values))) - {bytes, bytearray, np.bytes_}:
             raise TypeError(f"state column {name!r} has type bytes, which cannot hold a {other_types.pop().__name__}")
         elif len(values) == len(rows):
+            if bytearray in types:
+                values = list(map(bytes, values))
             if last_indexes is not None:
                 rows, values = rows[last_indexes], build_object_array(values)[last_indexes].tolist()
             self._store.write_bytes(name, rows, values)

@@ -128,7 +128,7 @@ def build_references(values: Sequence[bytes]) -> tuple[Records, Sequence[bytes]]
     else:
         inline_values = [value for value in values if len(value) <= MAX_INLINE_BYTES]
         values = [value if len(value) > MAX_INLINE_BYTES else b"" for value in values]
-    references.view(_INLINE_VALUE)["value"][is_inline] = np.array(list(map(bytes, inline_values)), _INLINE_VALUE[0])
+    references.view(_INLINE_VALUE)["value"][is_inline] = np.fromiter(inline_values, _INLINE_VALUE[0], inline_count)
     return references, values
 
 
@@ -209,13 +209,14 @@ def _read_sorted_values(files: Mapping[int, ValueFile], background: BackgroundIo
 
 def _read_inline_values(references: Records) -> list[bytes]:
     lengths = references["length"]
-    if len(lengths) and lengths[0] and not np.count_nonzero(lengths != lengths[0]):
-        view = np.ndarray(len(lengths), (np.void, int(lengths[0])), references, strides=references.strides)
-        values: list[bytes] = view.tolist()
-        return values
-    content = view_opaque(references).tobytes()
-    starts = range(0, len(content), references.itemsize)
-    return [content[start : start + length] for start, length in zip(starts, lengths.tolist(), strict=True)]
+    common_length = int(np.bincount(lengths, minlength=1).argmax()) or 1
+    view = np.ndarray(len(lengths), (np.void, common_length), references, strides=references.strides)
+    values: list[bytes] = view.tolist()
+    if len(indexes := (lengths != common_length).nonzero()[0]):
+        content, size = view_opaque(references).tobytes(), references.itemsize
+        for index, length in zip(indexes.tolist(), lengths.take(indexes).tolist(), strict=True):
+            values[index] = content[index * size : index * size + length]
+    return values
 
 
 def group_by_file(locations: NDArray[np.int64]) -> Iterator[tuple[int, NDArray[np.int64]]]:
