@@ -78,6 +78,22 @@ def test_small_change_to_a_large_value_uploads_under_500_bytes_and_is_restored(s
     assert harness.output["output"] == {key: [True] for key in range(KEY_COUNT)}
 
 
+def test_value_with_many_changes_is_written_whole_and_replaces_its_patches(start_workers):
+    def update_profile(_, context):
+        context.state = context.state or Profile()
+        context.state.count += 1
+        yield context.state.count
+
+    counts = [1, 1, 20, 1]  # of each key's records in one epoch
+    events = [(key, 0, number) for number in range(sum(counts) + 1) for key in range(KEY_COUNT)]
+    harness = start_workers(define_job(events, lambda each: each.process("state", update_profile, state=Profile)), 1)
+    assert [run_checkpoint(harness, each * KEY_COUNT) > KEY_COUNT * 7000 for each in counts] == [True, False] * 2
+    harness.kill_worker(*harness.workers)
+    harness.deploy(harness.build_assignment(2))
+    harness.checkpoint()
+    assert harness.output["output"] == {key: list(range(1, sum(counts) + 2)) for key in range(KEY_COUNT)}
+
+
 @pytest.mark.parametrize(("state_type", "is_large"), [(Profile, True), (int, False)])
 def test_metrics_have_the_time_for_large_values(start_workers, state_type, is_large):
     def keep_state(_, context):
