@@ -68,6 +68,7 @@ The simulator does not apply preemptions.
 
 With it, the same trial ran 10 of 10, then 30 of 30 within 24 s, and 30 of 30 within 30 s of the cold start (measured, one run each). The 18 promoted jobs displaced 48, since an unmeasured worker reserves 64 MiB and a measured one 22;
 29 of them ran again within 25 s. The first cold start took 80 s: coordinators had restarted jobs of any priority, the full node then refused a start, and a refusing node is avoided for 60 s. So stalled jobs of lower priorities are now preempted at once.
+On a node of two slots with four busy jobs of low priority, a new one of high priority fell 16 s behind; the four stopped 25 s after its start, and it had caught up 35 s later (measured, one run, all output right).
 
 ## Tokens
 

@@ -76,6 +76,7 @@ def test_job_stops_for_one_of_a_higher_priority_and_resumes_after_a_failover(tmp
         status = fleet.client.get_job("ads.backfill").status
         assert (status.state, status.subtask_count) == ("pending", 0) and status.freshness_s > 0
         assert entry.reason.startswith("ads.live has the priority normal")
+        wait_until(lambda: any("the job was preempted" in line.text for line in fleet.client.get_logs("ads.backfill")))
 
         cluster.controllers[cluster.controller_urls.index(fleet.client.leader_url)].kill()
         wait_until(lambda: "Team 'ads' has reached its slot_quota of 1." in explain_job(fleet, "ads.backfill"))

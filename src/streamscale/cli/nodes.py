@@ -5,11 +5,18 @@ import argparse
 from streamscale.cli.arguments import Subparsers
 from streamscale.cli.connection import add_client_parser, create_client
 
+_MAX_LISTED_JOB_COUNT = 10  # for each node; --json has all
+
 
 def add_parser(subparsers: Subparsers) -> None:
     parser = add_client_parser(subparsers, "nodes", "list the cluster's nodes, or drain one", has_job=False)
     parser.add_argument("--drain", metavar="NODE", help="move every subtask off this node, then release it")
     parser.set_defaults(run=run_nodes)
+
+
+def _format_job_names(names: list[str]) -> str:
+    omitted_count = len(names) - _MAX_LISTED_JOB_COUNT
+    return ", ".join(names[:_MAX_LISTED_JOB_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
 def run_nodes(arguments: argparse.Namespace) -> None:
@@ -29,7 +36,7 @@ def run_nodes(arguments: argparse.Namespace) -> None:
             node.slot_count,
             f"{node.reserved_slots:.2f}",
             f"{node.speed:.2f}",
-            ", ".join(node.jobs),
+            _format_job_names(node.jobs),
         )
         for node in nodes
     ]

@@ -380,9 +380,9 @@ class JobMachine:
             state.attempt.stop_after_checkpoint()
             if not state.attempt.is_stopped() or state.attempt.has_unpublished_output():
                 return
-        self._drain_attempt(
-            "the job has finished" if self.context.record.is_finished else "the job was cancelled", now_s
-        )
+        record = self.context.record
+        cause = "has finished" if record.is_finished else "was preempted" if record.is_preempted else "was cancelled"
+        self._drain_attempt(f"the job {cause}", now_s)
         if now_s >= self._cancel_deadline_s and not (self._drain and self._drain.has_buffered_output()):
             self._drain = None
 
