@@ -59,6 +59,14 @@ def wait_for_loan(output):
     return wait_until(find_loan, timeout_s=120, description="a key of subtask 0 to move")
 
 
+def wait_for_lender_record(output, min_attempt):
+    def find_record():
+        records = (each for each in output.read_records() if each["execution"][0] >= min_attempt)
+        return next((each for each in records if each["subtask"] == 0), None)
+
+    return wait_until(find_record, timeout_s=120, description="a record of subtask 0")
+
+
 @pytest.mark.parametrize("preload", ["", WITHOUT_SERVING], ids=["served", "downloaded"])
 def test_slow_subtask_lends_key_groups_through_crashes_a_rescale_and_without_a_controller(tmp_path, preload):
     (tmp_path / "sitecustomize.py").write_text(preload)
@@ -83,7 +91,10 @@ def test_slow_subtask_lends_key_groups_through_crashes_a_rescale_and_without_a_c
         rescale_and_wait(client, name, {"count": 4})
         for controller in cluster.controllers:
             controller.kill()
-        os.kill(output.read_records()[-1]["pid"], signal.SIGKILL)
+        last_record = output.read_records()[-1]
+        os.kill(last_record["pid"], signal.SIGKILL)
+        # The loans may survive that, but not the loss of their lender.
+        os.kill(wait_for_lender_record(output, last_record["execution"][0] + 1)["pid"], signal.SIGKILL)
         wait_for_loan(output)
 
         log.set_rate(0)
