@@ -30,6 +30,10 @@ def test_interval_is_kept_without_a_backlog_or_if_checkpoints_are_slow(condition
     assert count_checkpoints(3.5, **condition) == 12
 
 
+def test_wide_job_counts_the_work_of_epochs_that_start_early():
+    assert count_checkpoints(3, worker_count=50) == 2 * count_checkpoints(3)
+
+
 def test_one_slow_checkpoint_does_not_restore_the_interval():
     catch_up = CatchUpInterval()
     for time_s, (checkpoint_s, transit_s) in enumerate([(0.01, 1.0), (2.0, 4.0), (0.01, 1.0)]):

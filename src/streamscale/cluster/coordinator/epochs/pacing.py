@@ -245,7 +245,12 @@ class EpochPacer:
             is_scheduled &= not self.is_backlogged or epoch_count >= self._epochs_per_checkpoint
         is_store_slow = undurable_epoch_count * self._min_length_s > self._interval_s
         if not is_store_slow and (interval_s := self._get_interval_s()) < self._interval_s:
-            is_scheduled = now_s >= self._last_checkpoint_s + interval_s - _TIME_TOLERANCE_S
+            elapsed_s = now_s - self._last_checkpoint_s
+            # After a rollback, the window fills faster than the workers run, just when the output is oldest.
+            is_affordable = elapsed_s >= CHECKPOINT_INTERVAL_PER_WORKER_S * self._worker_count
+            if is_affordable and self._parameters.has_even_checkpoints and not self._is_near_record_limit:
+                elapsed_s = max(elapsed_s, self._uncheckpointed_epoch_count * self._min_length_s)
+            is_scheduled = elapsed_s >= interval_s - _TIME_TOLERANCE_S
         self._is_replaying &= self.bounds.is_retrying or self.is_backlogged
         if self._is_replaying and self.is_backlogged and now_s >= self._last_checkpoint_s + self._min_length_s:
             is_early |= self._uncheckpointed_epoch_count >= _RETRY_CHECKPOINT_EPOCH_COUNT
