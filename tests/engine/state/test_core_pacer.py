@@ -1,10 +1,18 @@
+import math
 import threading
 from types import SimpleNamespace
 
 import pytest
 
 from streamscale.engine.state import core_pacer
-from streamscale.engine.state.core_pacer import MIN_BYTES_PER_S, CorePacer, IdleSignal
+from streamscale.engine.state.core_pacer import (
+    MAX_WAIT_FRACTION,
+    MIN_BYTES_PER_S,
+    MIN_RATE,
+    CorePacer,
+    CoreRateLimit,
+    IdleSignal,
+)
 from streamscale.graph.transfer import MAX_TRANSFER_FRACTION
 
 PART_BYTES, PART_CPU_S = 2_000_000, 0.01
@@ -55,6 +63,32 @@ def test_download_of_a_late_job_adds_lag_only_to_a_saturated_worker(list_timeout
     assert set(list_timeouts(50, 2.0, allows_lag=False)) == {MIN_RATE_TIMEOUT_S}
     timeouts_s = list_timeouts(50, 2.0, has_idle_time=False, allows_lag=False)
     assert timeouts_s == [MIN_RATE_TIMEOUT_S] * 10 + [BURST_TIMEOUT_S] * 40
+
+
+def test_rate_follows_the_cores_that_the_compute_thread_leaves(monkeypatch):
+    """Each MB/s makes the thread wait for a further 1% of its time."""
+    clock = SimpleNamespace(time_s=0.0, wait_s=0.0)
+    monkeypatch.setattr(core_pacer, "time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    monkeypatch.setattr(core_pacer.CoreWaitClock, "read_wait_s", lambda _: clock.wait_s)
+    monkeypatch.setattr(core_pacer, "idle_signal", signal := IdleSignal())
+    limit = CoreRateLimit()
+
+    def list_rates(rate_per_fraction, other_fraction):
+        rates = [limit.update_rate()]
+        for _ in range(200):
+            clock.time_s += 0.125
+            clock.wait_s += 0.125 * (other_fraction + rates[-1] / rate_per_fraction)
+            rates.append(limit.update_rate())
+        return rates[100:]
+
+    rates, max_rate = list_rates(100e6, 0.0), MAX_WAIT_FRACTION * 100e6
+    assert max_rate / 2 < min(rates) and max(rates) < 1.15 * max_rate
+    assert min(list_rates(math.inf, 0.05)) > 100e6
+    assert set(list_rates(100e6, 0.5)) == {MIN_RATE}
+    with signal:
+        pass
+    clock.time_s += 5
+    assert limit.update_rate() == math.inf
 
 
 def test_download_is_not_paced_without_schedstat(tmp_path, monkeypatch):

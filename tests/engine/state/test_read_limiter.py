@@ -67,6 +67,13 @@ def test_requests_stay_within_the_rate(clock):
     assert run_reads(clock, limiter, 101, 1, 0.001) == pytest.approx(10, rel=0.01)
 
 
+@pytest.mark.parametrize(("allows_lag", "expected_s"), [(False, 10), (True, 0.101)])
+def test_prefetch_of_a_late_job_stays_within_the_rate_that_its_cores_allow(clock, allows_lag, expected_s):
+    core_limit = mock.Mock(update_rate=lambda: 10 * READ_BYTES)
+    limiter = ReadLimiter(1, lambda: DownloadLimit(allows_lag=allows_lag), core_limit)
+    assert run_reads(clock, limiter, 101, 1, 0.001) == pytest.approx(expected_s, rel=0.01)
+
+
 def test_higher_limit_shortens_a_pause_that_has_begun(clock):
     limiter = ReadLimiter(1, lambda: DownloadLimit(0.001 if clock.now_s < 8 else 1))
     run_reads(clock, limiter, 2, 1, 1.0)

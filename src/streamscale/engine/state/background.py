@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, ObjectRange
 from streamscale.engine.state.arrays import count_read_blocks
-from streamscale.engine.state.core_pacer import CorePacer, idle_signal
+from streamscale.engine.state.core_pacer import CorePacer, CoreRateLimit, idle_signal
 from streamscale.engine.state.read_limiter import ReadLimiter
 from streamscale.engine.state.sources import MAX_GAP_BYTES
 from streamscale.protocol.download_limit import MAX_CONCURRENCY, DownloadLimit
@@ -106,14 +106,14 @@ class BackgroundIo:
         """Empty the list on another thread. Closing a large deleted file frees its pages and blocks, which is slow."""
         self._close_executor.submit(files.clear)
 
-    def replace_read_limiter(self, weight: float = 1.0) -> None:
+    def replace_read_limiter(self, weight: float = 1.0, is_prefetch: bool = False) -> None:
         """The previous one stops pausing, so that obsolete reads free their threads."""
 
         def get_limit() -> DownloadLimit | None:
             is_enabled = self.is_throttled and self.read_limiter is limiter and not self._closed.is_set()
             return self.download_limit if is_enabled else None
 
-        self.read_limiter = limiter = ReadLimiter(weight, get_limit)
+        self.read_limiter = limiter = ReadLimiter(weight, get_limit, CoreRateLimit() if is_prefetch else None)
 
     def start_restore(self, remote_bytes: int) -> None:
         """The download adds no lag, since the outage has left a backlog."""

@@ -1,5 +1,6 @@
 """Limits downloads to the CPU time that the worker's records leave unused. See journal/transfer-pacing.md."""
 
+import math
 import threading
 import time
 from pathlib import Path
@@ -15,6 +16,11 @@ _IGNORED_WAIT_FRACTION = 0.02
 _LAG_GROWTH_PERIOD_S = 10.0
 # A shift relieves a worker sooner, so one that has had no idle time for this long will not get any.
 _SATURATION_S = 5.0
+# The prefetch of a late job slows down while the compute thread waits for a core for more than this of its time.
+MAX_WAIT_FRACTION = 0.12
+# Bytes per second. The lowest is above the rate from which the coordinator computes the deadline of a round.
+MIN_RATE, _INITIAL_RATE, _MAX_RATE = 2.5e6, 10e6, 160e6
+_SAMPLE_INTERVAL_S, _DOUBLING_TIME_S, _DECREASE_FACTOR = 0.25, 1.5, 0.6
 
 
 class IdleSignal:
@@ -43,6 +49,36 @@ class IdleSignal:
 idle_signal = IdleSignal()  # a process has one compute thread
 
 
+class CoreWaitClock:
+    """The total time for which the thread that creates it has waited for a core, or 0 on a kernel without schedstat."""
+
+    def __init__(self) -> None:
+        self._path = Path(f"/proc/self/task/{threading.get_native_id()}/schedstat")
+
+    def read_wait_s(self) -> float:
+        return int(self._path.read_bytes().split()[1]) * 1e-9 if self._path.exists() else 0.0
+
+
+class CoreRateLimit:
+    """The rate at which a prefetch leaves the node's cores to the records. The compute thread creates it.
+
+    Idle time cannot show that: workers whose functions wait are often idle while they share saturated cores.
+    """
+
+    def __init__(self) -> None:
+        self._clock, self._rate = CoreWaitClock(), _INITIAL_RATE
+        self._sampled_at_s, self._wait_s = time.monotonic(), self._clock.read_wait_s()
+
+    def update_rate(self) -> float:
+        """Return bytes per second. One thread at a time may call it."""
+        if (elapsed_s := time.monotonic() - self._sampled_at_s) >= _SAMPLE_INTERVAL_S:
+            previous_s, self._wait_s, self._sampled_at_s = self._wait_s, self._clock.read_wait_s(), time.monotonic()
+            is_contended = self._wait_s - previous_s > MAX_WAIT_FRACTION * elapsed_s
+            factor = _DECREASE_FACTOR if is_contended else 2 ** min(1.0, elapsed_s / _DOUBLING_TIME_S)
+            self._rate = min(_MAX_RATE, max(MIN_RATE, self._rate * factor))
+        return math.inf if idle_signal.get_busy_s() >= _SATURATION_S else self._rate
+
+
 class CorePacer:
     """Paces one download of remaining_bytes. The compute thread creates it; one thread at a time may call it.
 
@@ -53,9 +89,9 @@ class CorePacer:
 
     def __init__(self, remaining_bytes: int = 0, max_added_lag_s: float = 0.0) -> None:
         self._remaining_bytes, self._max_added_lag_s = remaining_bytes, max_added_lag_s
-        self._schedstat_path = Path(f"/proc/self/task/{threading.get_native_id()}/schedstat")
+        self._clock = CoreWaitClock()
         self._copied_bytes, self._copy_cpu_s = 0, 0.0
-        self._started_at_s, self._initial_wait_s = time.monotonic(), self._read_wait_s()
+        self._started_at_s, self._initial_wait_s = time.monotonic(), self._clock.read_wait_s()
 
     def compute_timeout_s(self, size_bytes: int, copy_cpu_s: float, allows_lag: bool = True) -> float:
         """Return how long to wait for idle_signal after a part of size_bytes, for which its thread used copy_cpu_s."""
@@ -63,7 +99,7 @@ class CorePacer:
         self._copied_bytes += size_bytes
         self._copy_cpu_s += copy_cpu_s
         elapsed_s = time.monotonic() - self._started_at_s
-        if self._read_wait_s() - self._initial_wait_s <= _IGNORED_WAIT_FRACTION * elapsed_s:
+        if self._clock.read_wait_s() - self._initial_wait_s <= _IGNORED_WAIT_FRACTION * elapsed_s:
             return 0.0
         timeout_s, busy_s = size_bytes / MIN_BYTES_PER_S, idle_signal.get_busy_s()
         if not allows_lag and busy_s < _SATURATION_S:
@@ -72,7 +108,3 @@ class CorePacer:
         if max(0, self._remaining_bytes) * self._copy_cpu_s < allowed_s * self._copied_bytes:
             return min(timeout_s, copy_cpu_s / MAX_TRANSFER_FRACTION)
         return timeout_s
-
-    def _read_wait_s(self) -> float:
-        """Return the compute thread's total wait for a core, or 0 on a kernel without schedstat."""
-        return int(self._schedstat_path.read_bytes().split()[1]) * 1e-9 if self._schedstat_path.exists() else 0.0

@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES
+from streamscale.engine.state.core_pacer import CoreRateLimit
 from streamscale.protocol.download_limit import MAX_CONCURRENCY, READ_BYTES, DownloadLimit
 from streamscale.storage.hedging import allow_hedging
 
@@ -31,10 +32,13 @@ class ReadLimiter:
     """Limits the mean size of the running reads to weight times the job's limit, and to a window that delays shrink.
 
     If one read exceeds that, it pauses in proportion to the read's duration, so the bandwidth need not be known.
-    get_limit returns None while the reads must not wait.
+    get_limit returns None while the reads must not wait. core_limit applies while the limit allows no lag.
     """
 
-    def __init__(self, weight: float, get_limit: Callable[[], DownloadLimit | None]) -> None:
+    def __init__(
+        self, weight: float, get_limit: Callable[[], DownloadLimit | None], core_limit: CoreRateLimit | None = None
+    ) -> None:
+        self._core_limit = core_limit
         self._weight = weight
         self._get_limit = get_limit
         self._condition = threading.Condition()
@@ -84,4 +88,6 @@ class ReadLimiter:
         if self._min_duration_s == math.inf:
             idle_s = self._initial_idle_fraction * min(idle_s, _MAX_INITIAL_IDLE_S)
         spacing_s = self._latest.request_count / (self._weight * limit.request_rate)
+        if self._core_limit and not limit.allows_lag and self._latest.request_count:
+            spacing_s = max(spacing_s, self._latest.size * READ_BYTES / self._core_limit.update_rate())
         return max(self._ended_at_s + idle_s, self._latest.started_at_s + spacing_s) - now_s

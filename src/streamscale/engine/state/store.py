@@ -380,7 +380,7 @@ class StateStore(StateAccess):
     def _load_segments(self, added: KeyGroupMask, segments: list[SegmentRef], read_weight: float) -> LoadTask:
         live_segments = SegmentCatalog(segments).select_live_masks(self._operator, added)
         yield from self._prepare_load(added, live_segments)
-        self._background.replace_read_limiter(read_weight)
+        self._background.replace_read_limiter(read_weight, is_prefetch=True)
         return (yield from self._loader.load_segments(live_segments, is_limited=True))
 
     def _load_chunks(self, added: KeyGroupMask, chunks: list[bytes]) -> LoadTask:
