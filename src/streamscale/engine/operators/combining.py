@@ -31,9 +31,9 @@ class MergingWindowOperator(RecordWindowOperator):
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> None:
         letter_count = len(step.dead_letters)
-        super().process_records(records, step)
         partials = [each for each in records.batch.to_records() if type(each) is PartialState]
         step.window_record_count += sum([each.record_count - 1 for each in partials])
+        super().process_records(records, step)  # It consumes the batch's records.
         for letter in step.dead_letters[letter_count:]:
             if type(partial := letter.record) is PartialState:  # Its sender had an older watermark.
                 step.late_count += partial.record_count - 1
