@@ -18,6 +18,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
+from streamscale.cluster.coordinator.rescaling.download_pacing import DownloadPacer
 from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from streamscale.cluster.report_merging import ReportMerger
 from streamscale.graph.assignment import Assignment, Slot
@@ -120,6 +121,7 @@ class ShiftModel:
             committed=SimpleNamespace(partitions={}),
             nodes=UnlimitedNodes(),
             pacer=self._pacer,
+            download_pacer=DownloadPacer(None),
             log_message=lambda _: None,
         )
         self.planner = ShiftPlanner(context, assignment, 0.0)
