@@ -86,7 +86,7 @@ class ModelEpoch:
 class ShiftModel:
     """Work is counted in seconds of input. utilization is that of machines at the mean speed."""
 
-    def __init__(self, stages, speeds, utilization, seed=0, has_shifts=True):
+    def __init__(self, stages, speeds, utilization, seed=0, has_shifts=True, backlog_s=0.0):
         self._generator = generator = np.random.default_rng(seed)
         self._stages, self._has_shifts = stages, has_shifts
         self._routed_groups = [
@@ -112,10 +112,10 @@ class ShiftModel:
         self._shares = [np.bincount(each) / KEY_GROUP_COUNT for each in self._holders]
         self._free_at_s = [np.zeros(width) for width in widths]
         stats = dict.fromkeys(placement, KeyGroupStats(np.ones(KEY_GROUP_COUNT), np.full(KEY_GROUP_COUNT, 10**5)))
-        self._pacer = EpochPacer()
-        self._pacer.configure(1.0, 8, {"events": 1}, sum(widths), node_count=self.node_count)
+        self._pacer, graph = EpochPacer(), build_graph(stages)
+        self._pacer.configure(1.0, graph.depth, {"events": 1}, sum(widths), node_count=self.node_count)
         context = SimpleNamespace(
-            record=SimpleNamespace(graph=build_graph(stages)),
+            record=SimpleNamespace(graph=graph),
             attempt=1,
             measurements=SimpleNamespace(get_key_group_stats=lambda *_: stats),
             committed=SimpleNamespace(partitions={}),
@@ -129,8 +129,8 @@ class ShiftModel:
         self.commits = [(0.0, 0.0)]  # the time of each, and the time up to which it covers the input
         self._samples, self._running, self._merger = [], deque(), ReportMerger()
         self._uncomputed = []  # the epochs with a stage whose times are not known yet
-        self._epoch, self._checkpoint_epoch = 0, -1
-        self._now_s = self._read_until_s = self._started_at_s = self._checkpoint_s = 0.0
+        self._epoch, self._checkpoint_epoch, self._read_until_s = 0, -1, -backlog_s
+        self._now_s = self._started_at_s = self._checkpoint_s = 0.0
 
     def run_for(self, duration_s):
         """Return the freshness at each tenth of a second after the warm-up."""
@@ -150,6 +150,10 @@ class ShiftModel:
             self._run_decided_stages()
         times_s, (commit_times_s, covered_s) = np.arange(WARM_UP_S, duration_s, 0.1), np.array(self.commits).T
         return times_s - covered_s[commit_times_s.searchsorted(times_s) - 1]
+
+    def compute_work_s(self, group, starts_s, record_counts):
+        work_s = TASK_S + record_counts / 1e5 * self._stages[group][1] * self._generator.normal(1, 0.05, len(starts_s))
+        return work_s / self._speeds[starts_s.astype(int) % len(self._speeds), self._nodes[group]]
 
     def _start_epoch(self):
         now_s, self._epoch = self._now_s, self._epoch + 1
@@ -220,8 +224,7 @@ class ShiftModel:
             self._holders[group], self.moved_count = holders, self.moved_count + len(senders)
             self._shares[group] = np.bincount(holders, minlength=len(nodes)) / KEY_GROUP_COUNT
         starts_s, record_counts = np.maximum(free_at_s, ready_s), record_count * self._shares[group]
-        work_s = TASK_S + record_counts / 1e5 * self._stages[group][1] * self._generator.normal(1, 0.05, len(nodes))
-        work_s /= self._speeds[starts_s.astype(int) % len(self._speeds), nodes]
+        work_s = self.compute_work_s(group, starts_s, record_counts)
         free_at_s[:] = starts_s + work_s
         for index, (busy_s, count, sent) in enumerate(zip(work_s, record_counts, sent_counts, strict=True)):
             transfers = [sent * KEY_GROUP_TRANSFER_S / 2, sent / 2] * 2

@@ -71,3 +71,28 @@ The first 55 s of `noisy-peak`, on 39 nodes, alternating on a 32-core machine. I
 | --- | --- |
 | Before | 10.1, 8.1, 12.0 |
 | Borrowers work while they wait | 9.0, 6.7, 10.3 |
+
+A quarter of the full size, with the default policy: 900 workers and 504 GB on 45 VMs, at 375,000 events/s. Its hosts were the noisiest so far, and took 0.5 to 0.8 cores on average.
+The output of all 80,724,041 events was right. Seconds until 50%, 90% and all of the machines had finished, under a backlog and during migrations:
+
+| Phase | From 55 to 85 s | From 180 to 210 s |
+| --- | --- | --- |
+| Read and parse | 0.23 / 0.29 / 0.38 | 0.23 / 0.29 / 0.49 |
+| `deduplicate` | 0.69 / 0.87 / 1.10 | 0.75 / 0.86 / 1.06 |
+| `sessions` | 1.44 / 1.57 / 1.80 | 1.34 / 1.47 / 1.69 |
+| `enrich` | 2.08 / 2.16 / 2.29 | 1.95 / 1.99 / 2.14 |
+| Uploaded, all branches | 5.07 / 5.34 / 5.41 | 5.03 / 5.19 / 5.26 |
+| **Committed**; the sum of the median tasks | **5.54**; 1.79 | **5.43**; 1.63 |
+| Sum of the long tails | 1.12 | 1.66 |
+| Workers' time in functions; in the engine; waiting | 77%; 6%; 17% | 73%; 5%; 21% |
+| Transfers and lent values, of the critical path | **0.6%** | **5.3%** |
+| **Events/s**; the limit of fully busy workers | **448,000**; 541,000 | **441,000**; 560,000 |
+
+That is 0.83 and 0.79 of the limit, against 0.53 at the full size and 0.60 to 0.71 at four tenths with the default shifts. The run does not separate the three changes.
+No machine was last in over 15% of the stages. Borrowers downloaded about 400 MB/s in all.
+
+**The job still stayed 20 to 29 s behind,** since it lost 27 s in its first 30 s, and the policy then moved it five times in a row:
+
+- The policy ordered a scale-up at 3 s, on a full cluster. During its switch one VM lost 5 of its 6 cores, and the attempt failed. No commit came for 16 s.
+- The first shifts ordered 4.9 GB of copies at once, and one node received 150 MB/s. A node now has one download at a time.
+- During the last move, two nodes received up to 245 MB/s of prefetched state while they ran subtasks, and the job fell to 232,000 events/s for 16 s.

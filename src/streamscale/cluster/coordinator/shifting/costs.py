@@ -28,6 +28,9 @@ _DEVIATION_WEIGHT = 0.5
 # The demand counts as at most this multiple of the rate at which a cost was measured. At a far lower rate, that cost is
 # mostly the time of empty epochs.
 _MAX_STALL_FACTOR = 8.0
+# A member that is this much faster than its average, and saves at least this time, has recovered. No host's noise
+# reaches that. The opposite can be a single stall, and the averages follow it soon, since it takes long.
+_RECOVERY_FACTOR, _MIN_RECOVERY_S = 8.0, 0.05
 
 
 class WorkerCosts:
@@ -111,8 +114,10 @@ class WorkerCosts:
             return np.bincount(members, values, len(self.member_slots)).astype(np.float64)
 
         self._observed_s = self._observed_s * decays + elapsed_s
-        self._busy_s = self._busy_s * decays + sum_by_member(samples["busy_s"])
-        self._record_counts = self._record_counts * decays + sum_by_member(samples["record_count"])
+        busy_s, record_counts = sum_by_member(samples["busy_s"]), sum_by_member(samples["record_count"])
+        self._forget_recovered_costs(busy_s, record_counts)
+        self._busy_s = self._busy_s * decays + busy_s
+        self._record_counts = self._record_counts * decays + record_counts
         squares = samples["busy_s"].astype(np.float64) ** 2 / np.maximum(1, samples["record_count"])
         self._square_sums = self._square_sums * decays[_LASTING] + sum_by_member(
             squares * (samples["record_count"] > 0)
@@ -182,6 +187,12 @@ class WorkerCosts:
         loads, nodes = self.estimate_group_loads()[1], self.slot_nodes[self.member_slots]
         relative_costs = loads / self._compute_group_medians(loads)
         return dict(zip(self.node_ids, (np.bincount(nodes) / np.bincount(nodes, relative_costs)).tolist(), strict=True))
+
+    def _forget_recovered_costs(self, busy_s: Floats, record_counts: Floats) -> None:
+        """The arguments are the new sums by member. A lender has too few records to outweigh its past."""
+        expected_s = self._busy_s[_LASTING] * record_counts / np.maximum(self._record_counts[_LASTING], 1e-9)
+        (members,) = (expected_s > np.maximum(_RECOVERY_FACTOR * busy_s, _MIN_RECOVERY_S)).nonzero()
+        self._busy_s[:, members] = self._record_counts[:, members] = self._square_sums[members] = 0
 
     def _compute_group_medians(self, values: Floats) -> Floats:
         """Both arrays are by member."""
