@@ -48,10 +48,7 @@ def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
     monkeypatch.setattr(Rescale, "abort", count_aborts)
     monkeypatch.setattr(ShiftPlanner, "decide_deferred_shifts", count_decisions)
     monkeypatch.setattr(ShiftPlanner, "resume_from", count_continued_loans)
-    for seed in range(1000, 1060):
-        print(f"seed {seed}")
-        run_random_faults(seed, has_shifts=True)
-    assert (+counts).keys() >= {
+    expected_cases = {
         "Steady",
         "Preparing",
         "Switched",
@@ -67,6 +64,13 @@ def test_promises_hold_with_shifts_under_random_faults(monkeypatch):
         "handovers by a borrower",
         "abort after an interim assignment",
     }
+    # Any change of the planner changes each run, so further seeds run until the rare cases have occurred.
+    for seed in range(1000, 1300):
+        print(f"seed {seed}")
+        run_random_faults(seed, has_shifts=True)
+        if seed >= 1059 and (+counts).keys() >= expected_cases:
+            break
+    assert (+counts).keys() >= expected_cases
 
 
 def test_prefetch_that_does_not_wait_for_returns_breaks_the_protocol(monkeypatch):

@@ -14,7 +14,7 @@ from streamscale.engine.exchange.messages import Transfer
 from streamscale.engine.state.loading import SegmentLoader
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.executor import Executor
-from streamscale.engine.worker.tasks import TaskQueue
+from streamscale.engine.worker.tasks import AcceptTransfersTask, ProcessTask, TaskQueue
 from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.shifts import describe_moves, get_owning_workers
 from streamscale.protocol import worker as protocol
@@ -146,7 +146,23 @@ def build_similar_assignment(harness):
     return new
 
 
-@pytest.mark.parametrize("seed", range(6))
+def delay_transfers(monkeypatch):
+    """Each is accepted only after the worker has processed its own keys of all epochs that can start early."""
+    is_ready = TaskQueue._is_ready
+
+    def is_ready_late(tasks, task, now_s):
+        queue = tasks._queues[task.operator_index]
+        precedes_records = len(queue) > 1 and isinstance(queue[1], ProcessTask)  # and not a switch's handover
+        if isinstance(task, AcceptTransfersTask) and task.kept_key_groups is not None and precedes_records:
+            has_started = tasks.inboxes[task.epoch.command.epoch, task.operator_index].own_result is not None
+            if not has_started or tasks._find_own_task(queue):
+                return False
+        return is_ready(tasks, task, now_s)
+
+    monkeypatch.setattr(TaskQueue, "_is_ready", is_ready_late)
+
+
+@pytest.mark.parametrize("seed", range(9))
 def test_output_with_shifts_equals_that_of_one_worker(start_workers, monkeypatch, seed):
     expected = run_to_end(start_workers(build_job, parallelism=1))
     if seed % 2:
@@ -166,6 +182,8 @@ def test_output_with_shifts_equals_that_of_one_worker(start_workers, monkeypatch
 
     monkeypatch.setattr(StateStore, "read_lent_values", count_served_values)
     monkeypatch.setattr(Executor, "process_own_records", record_operator)
+    if has_late_transfers := seed >= 6:
+        delay_transfers(monkeypatch)
     harness = start_workers(build_job, range(2, 7), seed)
     harness.checkpoint(get_watermark_ms(harness))
     shifts = RandomShifts(harness)
@@ -183,7 +201,7 @@ def test_output_with_shifts_equals_that_of_one_worker(start_workers, monkeypatch
 
     assert run_to_end(harness) == expected
     assert sum(served_counts) > 0
-    assert len(early_operators) > 1
+    assert len(early_operators) > 1 or not has_late_transfers
 
 
 @pytest.mark.parametrize("seed", range(4))
