@@ -23,7 +23,7 @@ DEMAND = dict.fromkeys(PLACEMENT, GroupDemand(NODE_COUNT, 0.75 * NODE_COUNT, KEY
 CURRENT = build_assignment(1, PLACEMENT, KEY_GROUP_COUNT)
 
 
-def recover_job(lost_ids, speeds=None, full_ids=(), slow_ids=()):
+def recover_job(lost_ids, speeds=None, full_ids=(), slow_ids=(), demand=DEMAND):
     """Return the shares, the bytes that each node downloads, and the bytes that the lost nodes held."""
     nodes = {
         key: NodeResources(GROUP_COUNT, 0.25 * GROUP_COUNT, 2**34, 0 if key in full_ids else 2**36)
@@ -32,8 +32,10 @@ def recover_job(lost_ids, speeds=None, full_ids=(), slow_ids=()):
     }
     for key, speed in (speeds or {}).items():
         nodes[key].speed = speed
+    for key in slow_ids:
+        nodes[key].is_accepting = False
     lost_slots = {slot for slot in CURRENT.get_slots() if slot.node_id in lost_ids}
-    target = place_lost_subtasks(WeightedPlacement(PLACEMENT), lost_slots, DEMAND, nodes)
+    target = place_lost_subtasks(WeightedPlacement(PLACEMENT), lost_slots, demand, nodes)
     target = spare_slow_nodes(WeightedPlacement(PLACEMENT), target, slow_ids)
     loads = np.random.default_rng(0).lognormal(0, 0.3, KEY_GROUP_COUNT)
     stats = dict.fromkeys(PLACEMENT, KeyGroupStats(loads, np.full(KEY_GROUP_COUNT, KEY_GROUP_BYTES)))
@@ -63,9 +65,10 @@ def test_slow_nodes_keep_their_state_and_get_none():
     assert node_bytes.keys().isdisjoint(speeds)
 
 
-@pytest.mark.parametrize("lost_count", [1, 8])
-def test_nodes_that_only_shifts_relieve_get_no_state(lost_count):
-    _, node_bytes, lost_bytes = recover_job(NODE_IDS[70 : 70 + lost_count], slow_ids=NODE_IDS[:20])
+@pytest.mark.parametrize(("lost_count", "first_load"), [(1, 0.75), (8, 0.75), (1, 0.1)])
+def test_nodes_that_only_shifts_relieve_keep_their_state_and_get_none(lost_count, first_load):
+    demand = DEMAND | {"g0": GroupDemand(NODE_COUNT, first_load * NODE_COUNT, KEY_GROUP_COUNT * KEY_GROUP_BYTES)}
+    _, node_bytes, lost_bytes = recover_job(NODE_IDS[70 : 70 + lost_count], slow_ids=NODE_IDS[:20], demand=demand)
     assert node_bytes.total() == lost_bytes
     assert node_bytes.keys().isdisjoint(NODE_IDS[:20])
     assert max(node_bytes.values()) < 3 * lost_bytes / NODE_COUNT

@@ -88,9 +88,6 @@ class _Leveller:
         self._model = model = JobModel(current, demand, nodes, options.lost_slots)
         self._mean_bytes = max(model.group_bytes.sum() / len(model.slots), SMALL_STATE_BYTES)
         self._limits = np.maximum(options.limit, self._compute_tolerated_loads())  # by worker
-        # The shares of a worker that accepts no subtask do not grow either.
-        held_loads = np.maximum(model.group_loads @ model.held_shares / model.speeds, LOAD_TOLERANCE)
-        self._share_limits = np.where(model.is_accepting, self._limits, np.minimum(self._limits, held_loads))
 
     def compute_result(self) -> LevellingResult | None:
         subtasks = self._add_missing_subtasks(self._keep_subtasks())
@@ -200,12 +197,14 @@ class _Leveller:
     def _solve_shares(self, subtasks: Subtasks) -> _Solution:
         model, (groups, workers, _) = self._model, subtasks
         table, is_hot = model.build_table(subtasks), model.get_hot_work(subtasks) > 0
+        held_shares = model.held_shares[groups, workers]
+        # The shares of a worker that accepts no subtask do not grow either.
+        max_shares = np.where(model.is_accepting[workers] | (held_shares == 0), np.inf, held_shares)
         shares, loads = compute_shares(
-            table, subtasks, model.group_loads, model.is_divisible, self._share_limits[workers], is_hot
+            table, subtasks, model.group_loads, model.is_divisible, self._limits[workers], is_hot, max_shares
         )
         worker_loads = np.zeros(len(model.slots))
         worker_loads[workers] = loads
-        held_shares = model.held_shares[groups, workers]
         changes = (np.abs(shares - held_shares) - held_shares) * model.group_bytes[groups]
         exchanged_bytes = model.group_bytes @ model.held_shares + np.bincount(workers, changes, len(model.slots))
         byte_costs = np.where(model.is_running, 1.0, 0.5) / self._mean_bytes  # an idle worker loads state sooner

@@ -61,12 +61,13 @@ def compute_shares(
     is_divisible: NDArray[np.bool_],
     limit: Floats | float,
     is_hot: NDArray[np.bool_] | bool = False,
+    max_shares: Floats | float = np.inf,
 ) -> tuple[Floats, Floats]:
     """Return each subtask's share of its group, and the load of its worker or node, whichever is higher.
 
     This is iterative proportional fitting. Shares start in proportion to weights, and only workers above limit are
     discounted, so no state moves unless a worker needs it. A group that is not divisible keeps equal shares.
-    limit and is_hot are by subtask. A hot one is not discounted, since that would only move its large key group.
+    The last three are by subtask. A hot one is not discounted, since that would only move its large key group.
     """
     groups, workers, weights = subtasks
     totals, is_weighted = group_loads[groups], is_divisible[groups]
@@ -85,5 +86,6 @@ def compute_shares(
         previous_loads, loads = loads, np.maximum(thread_loads, table.sum_node_loads(thread_loads))[workers]
         if np.abs(loads - previous_loads).max() < LOAD_TOLERANCE / 10:
             break
-        discounts = np.minimum(1.0, discounts * (limit / loads.clip(limit / 100, limit * 100)) ** _STEP_EXPONENT)
+        factors = (limit / loads.clip(limit / 100, limit * 100)) ** _STEP_EXPONENT
+        discounts = np.minimum(1.0, discounts * np.minimum(factors, max_shares / shares))
     return shares, loads
