@@ -144,6 +144,7 @@ What stands in the way, worst first:
 
 1. **A recovery put the lost state on the slowest machines.** The destroyed VM stopped commits for 22.9 s, and the job then ran at 2% for another 30 s. Four VMs each received
    80 to 120 MB/s while their hosts took 1.6 to 3.1 of their cores. Presumably they had the free slots because the rescale had just moved work off them. A restore must spread by bytes, and avoid slow nodes.
+   ([That guess was wrong](rollback-loans.md): they reloaded what they had lent.)
 2. **The window of 15 epochs was full from 20 s on, while the workers were half idle.** The path has few queues, and is mostly each stage's last worker, so a deeper window should raise the rate.
    That is not measured. It would not shorten the path, which is already over the target: that needs the few worst VMs out of the exchange, not only relieved.
 3. **Rescales cost more than they gain here.** The policy forecast a utilization of 1.23 for the sources, in a job that waited for stragglers, and ordered four moves of 28 to 60 s. The switch of the first left 317,000 events/s for 10 s.
