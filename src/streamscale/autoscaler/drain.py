@@ -92,9 +92,9 @@ def get_max_drain_ratio(config: JobConfig, estimate: Estimate, lag_s: float, loa
 
 def forecast_drain_ratio(config: JobConfig, estimate: Estimate, headroom: Headroom, lag_s: float) -> float:
     """Return the multiple of its steady slots with which a job would clear a backlog of lag_s as planned."""
-    late_s = lag_s - config.settings.freshness_target_s
+    unread_s = lag_s - STEADY_LAG_S
     planned_s = _get_planned_drain_s(config, estimate, has_nodes=True)
-    ratio = (1 + late_s / planned_s) * headroom.target_utilization / headroom.saturation
+    ratio = (1 + unread_s / planned_s) * headroom.target_utilization / headroom.saturation
     return max(ratio, 1.0)
 
 

@@ -21,6 +21,7 @@ class _Claim:
     awaited_at_s: float = -math.inf  # when it last had a pending move, or could not have one
     required_slots: float = 0.0  # the job's total, as of its last usable decision
     awaited_slots: float = 0.0  # of the empty and new nodes of its last pending move
+    requested_slots: float = 0.0  # the job's highest total for which nodes were requested
 
 
 class Claims:
@@ -47,12 +48,15 @@ class Claims:
         self.late_jobs.discard(name)
         self._claims.pop(name, None)
 
-    def update_claims(self, cycle: Cycle, limiter: RequestLimiter) -> None:
-        """Call it once the accepted moves have begun, while the pending ones are in the ledger."""
+    def update_claims(self, cycle: Cycle, limiter: RequestLimiter, remaining_fraction: float) -> None:
+        """Call it once the accepted moves have begun, while the pending ones are in the ledger.
+
+        remaining_fraction is the part of the ready slots that further losses of nodes are expected to leave.
+        """
         now_s, self.missing_slots, self.usable_slots = cycle.now_s, 0.0, 0.0
         # A job that does not use its claim, as when it keeps failing, holds no node for longer than this.
         timeout_s = max(compute_budget_s(cycle.settings.node_startup_s), MIN_CLAIM_S)
-        drain_slots = _forecast_drain_slots(cycle, self.late_jobs | cycle.pending.keys())
+        drain_slots = _forecast_drain_slots(cycle, self.late_jobs | cycle.pending.keys(), remaining_fraction)
         self.drain_limits = {name: slots for name, slots in drain_slots.items() if _has_starting_nodes(cycle, name)}
         for name in sorted(self._claims.keys() | cycle.pending.keys() | self.late_jobs):
             job, claim = cycle.jobs[name], self._claims.setdefault(name, _Claim(now_s))
@@ -69,8 +73,12 @@ class Claims:
             missing_slots = usable_slots = 0.0
             if (is_late or drain_slots.get(name)) and job.decision and _can_use_slots(job):
                 required_slots = max(claim.required_slots, drain_slots.get(name, 0.0))
-                missing_slots = min(required_slots, limiter.get_slot_limit(job, cycle.settings, now_s)) - held_slots
+                required_slots = min(required_slots, limiter.get_slot_limit(job, cycle.settings, now_s))
+                claim.requested_slots = max(claim.requested_slots, required_slots)
+                missing_slots = required_slots - held_slots
                 usable_slots = _count_usable_slots(job, job.decision) - held_slots
+            if _can_use_slots(job):  # The forecast is noisy, and falls as its nodes get closer. It cancels none.
+                usable_slots = max(usable_slots, claim.requested_slots - held_slots)
             self.missing_slots += max(0.0, missing_slots)
             self.usable_slots += max(
                 0.0, missing_slots, usable_slots, 0.0 if name in cycle.pending else claim.awaited_slots
@@ -102,7 +110,7 @@ def _has_starting_nodes(cycle: Cycle, name: str) -> bool:
     return any(node and not (node.is_ready or node.is_hypothetical) for node in nodes)
 
 
-def _forecast_drain_slots(cycle: Cycle, names: Collection[str]) -> dict[str, float]:
+def _forecast_drain_slots(cycle: Cycle, names: Collection[str], remaining_fraction: float) -> dict[str, float]:
     """Return the slots that each job needs for the backlog that it will have when a node requested now is ready.
 
     The free slots of ready nodes, and the nodes that have been requested earlier, reduce the backlogs until then.
@@ -110,7 +118,10 @@ def _forecast_drain_slots(cycle: Cycle, names: Collection[str]) -> dict[str, flo
     """
     jobs = [cycle.jobs[name] for name in sorted(names)]
     jobs = [job for job in jobs if _can_use_slots(job) and job.autoscaler.can_forecast_backlog()]
-    backlogs_s = {job: job.autoscaler.forecast_backlog_s(_sum_ready_slots(cycle, job.view.name)) for job in jobs}
+    backlogs_s = {
+        job: job.autoscaler.forecast_backlog_s(remaining_fraction * _sum_ready_slots(cycle, job.view.name))
+        for job in jobs
+    }
     if not (total_s := sum(backlogs_s.values())):
         return {job.view.name: 0.0 for job in jobs}
     startup_s, supply_s = cycle.settings.node_startup_s, 0.0

@@ -5,7 +5,7 @@ from streamscale.control.horizons import Horizons
 from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import reconcile_moves
 
-# A rescale during the recovery's own catch-up would add lag. An overload is relieved sooner.
+# A job that stays fresh waits this long, since a rescale during the recovery's own catch-up would add lag.
 _MIN_DELAY_S = 30.0
 
 
@@ -20,18 +20,15 @@ class LostWorkerObserver:
             self._job_names.add(job.view.name)
 
     def replace_workers(self, cycle: Cycle) -> None:
-        """Only ready nodes are used: without an overload, no node is worth a request."""
+        """A late job catches up at the pace of its busiest survivor, so only such a job is worth a node request."""
         self._job_names = {name for name in self._job_names if name in cycle.jobs and _lacks_workers(cycle.jobs[name])}
         for name in sorted(self._job_names):
             job, horizon_s = cycle.jobs[name], self._horizons.observe_condition(name, 1.0, cycle.now_s)
-            if (
-                horizon_s >= _MIN_DELAY_S
-                and cycle.is_movable(job)
-                and not job.lacks_metrics
-                and not cycle.postpone_search()
-            ):
+            is_late = job.autoscaler.is_late()
+            is_due = horizon_s > 0 if is_late else horizon_s >= _MIN_DELAY_S
+            if is_due and cycle.is_movable(job) and not job.lacks_metrics and not cycle.postpone_search():
                 move = Move(job, "drain", "A lost node is replaced.", job.demand, max_load=job.overload_limit)
-                if not reconcile_moves(cycle, [move], may_wait=False):
+                if not reconcile_moves(cycle, [move], may_wait=is_late):
                     self._horizons.back_off(name)
         self._horizons.remove_ended_conditions(cycle.now_s)
 

@@ -1,6 +1,7 @@
-"""The capacity that lets a job on few nodes catch up after losing one, before a replacement has started."""
+"""The capacity that lets a job catch up after losing a node, before a replacement has started."""
 
-from collections.abc import Mapping
+from collections import deque
+from collections.abc import Collection, Mapping
 from operator import itemgetter
 
 from streamscale.control.cycle import Cycle
@@ -11,6 +12,34 @@ from streamscale.scheduler.demand import JobDemand, get_total_slots
 
 # The survivors of a lost node may be this busy on average. Levelling leaves the busiest well above that.
 DEGRADED_BUSY_FRACTION = 0.8
+# Losses come in waves. Those of the last start-up are expected to recur this often before new nodes are ready.
+LOSS_RECURRENCE_COUNT = 2
+MAX_RECURRING_LOSS_FRACTION = 0.2  # of the nodes; a larger loss, such as a zone's, is no wave
+
+
+class RecentLosses:
+    """The nodes that were lost within the last start-up. One that must be drained counts as lost."""
+
+    def __init__(self) -> None:
+        self.working_node_ids: set[str] = set()  # without those that the last cycle released
+        self._times_s = deque[float]()
+
+    def observe_nodes(self, cycle: Cycle) -> bool:
+        """Call it in every cycle. Return whether a node was lost since the last one."""
+        node_ids = {key for key, node in cycle.ledger.nodes.items() if node.is_ready and not node.is_cordoned}
+        lost_count, self.working_node_ids = len(self.working_node_ids - node_ids), node_ids
+        self._times_s.extend([cycle.now_s] * lost_count)
+        while self._times_s and not 0 <= cycle.now_s - self._times_s[0] <= cycle.settings.node_startup_s:
+            self._times_s.popleft()
+        return lost_count > 0
+
+    def record_releases(self, node_ids: Collection[str]) -> None:
+        self.working_node_ids.difference_update(node_ids)
+
+    def get_remaining_fraction(self) -> float:
+        """Return the part of the working nodes that is expected to last until a node requested now is ready."""
+        lost_fraction = len(self._times_s) / max(len(self.working_node_ids), 1)
+        return 1 - min(LOSS_RECURRENCE_COUNT * lost_fraction, MAX_RECURRING_LOSS_FRACTION)
 
 
 def count_held_slots(cycle: Cycle, placement: Placement) -> int:

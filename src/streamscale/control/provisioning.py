@@ -9,7 +9,7 @@ from streamscale.autoscaler.decision import Decision, Hold
 from streamscale.control.actions import CyclePlan
 from streamscale.control.claims import MIN_CLAIM_S, Claims
 from streamscale.control.cycle import Cycle
-from streamscale.control.node_loss import needs_spare_node
+from streamscale.control.node_loss import RecentLosses, needs_spare_node
 from streamscale.control.node_requests import RequestLimiter
 from streamscale.control.spares import SparePool
 from streamscale.control.views import ClusterSettings, NodeView
@@ -45,6 +45,7 @@ class Provisioner:
         self.spare_pool = SparePool()
         self.spare_status = SpareStatus()
         self._request_limiter = RequestLimiter()
+        self._losses = RecentLosses()
         self._retained_until_s: dict[str, float] = {}  # by node ID
         self._urgent_jobs: set[str] = set()
         self._withheld_since_s = math.inf  # since when failed requests have prevented every release
@@ -67,7 +68,8 @@ class Provisioner:
         """Add node requests and releases to plan, and remove the cycle's pending moves from the ledger."""
         settings, nodes, now_s, pool = cycle.settings, cycle.ledger.nodes, cycle.now_s, self.spare_pool
         node_slots = settings.node_capacity.slot_count
-        self.claims.update_claims(cycle, self._request_limiter)
+        has_loss = self._losses.observe_nodes(cycle)
+        self.claims.update_claims(cycle, self._request_limiter, self._losses.get_remaining_fraction())
         spare_slots = {True: 0, False: 0}  # by LedgerNode.is_ready
         free_slots = 0.0
         for node in nodes.values():
@@ -101,7 +103,8 @@ class Provisioner:
         for node in self._limit_releases(cycle, surplus_nodes, plan):
             plan.released_node_ids.append(node.node_id)
             spare_slots[node.is_ready] -= node.spare_slots
-        pool.observe_losses(cycle, plan.released_node_ids)
+        pool.record_losses(cycle, len(self._losses.working_node_ids), has_loss)
+        self._losses.record_releases(plan.released_node_ids)
         self.spare_status = SpareStatus(
             pool.target_slots, spare_slots[True], spare_slots[False], pool.reason, pool.holds
         )

@@ -1,7 +1,5 @@
 """Chooses how many spare slots the cluster holds."""
 
-from collections.abc import Collection
-
 from msgspec.structs import replace
 
 from streamscale.autoscaler.decision import Decision, Hold, Spike
@@ -18,7 +16,6 @@ class SparePool:
         self.sizer = SpareSizer()  # a new controller continues from that of its predecessor
         self.demand_slots: dict[str, float] = {}  # by job: its load at its target utilization
         self._spikes: dict[str, Spike] = {}  # by job, which requests its slots itself
-        self._kept_node_ids: set[str] = set()  # those that worked in the previous cycle, and were not released
 
     def record_decision(self, name: str, decision: Decision) -> None:
         load_slots = sum([group.load_slots for group in decision.groups.values()])
@@ -32,11 +29,9 @@ class SparePool:
         self._spikes.pop(name, None)
         self.sizer = self.sizer.remove_job(name)
 
-    def observe_losses(self, cycle: Cycle, released_node_ids: Collection[str]) -> None:
-        """Call it at the end of every planning cycle. A node that must be drained needs a spare like a lost one."""
-        node_ids = {key for key, node in cycle.ledger.nodes.items() if node.is_ready and not node.is_cordoned}
-        has_loss, self._kept_node_ids = not self._kept_node_ids <= node_ids, node_ids.difference(released_node_ids)
-        losses = self.sizer.losses.add_sample(cycle.now_s, len(node_ids), has_loss, cycle.settings.node_startup_s)
+    def record_losses(self, cycle: Cycle, node_count: int, has_loss: bool) -> None:
+        """Call it in every planning cycle."""
+        losses = self.sizer.losses.add_sample(cycle.now_s, node_count, has_loss, cycle.settings.node_startup_s)
         self.sizer = replace(self.sizer, losses=losses)
 
     def update_target(self, cycle: Cycle, needs_spare_node: bool) -> None:
