@@ -53,7 +53,7 @@ def plan_drain(
     # After half a start-up, the cluster has requested the nodes for forecast_drain_ratio, so they are paid for.
     backlog_age_s = observation.time_s - history.stall.start_time_s if history.stall else 0.0
     planned_s = _get_planned_drain_s(config, estimate, has_nodes=backlog_age_s > estimate.get_lead_s(config) / 2)
-    planned_s = max(planned_s, *[cost.known_warm_up.get_drain_s() for cost in estimate.operators.values()])
+    planned_s = max(planned_s, *[cost.known_warm_up.get_drain_s(lag_s) for cost in estimate.operators.values()])
     planned_s = drain_s = max(planned_s, DRAIN_FACTOR * estimate.get_rescale_cost(config)[1])
     unread_share = 1 - STEADY_LAG_S / lag_s
     rates = {name: each.trend.rate + unread_share * each.backlog / planned_s for name, each in estimate.sources.items()}

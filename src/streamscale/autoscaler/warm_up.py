@@ -54,10 +54,10 @@ class WarmUp(msgspec.Struct, frozen=True, gc=False):
     def is_active(self) -> bool:
         return self.warm_s < MIN_WARM_S
 
-    def get_drain_s(self) -> float:
-        """Return the time that the backlog of the last warm-up may take to drain, or 0 long after it."""
+    def get_drain_s(self, lag_s: float) -> float:
+        """Return the time that the backlog of the last warm-up may take to drain, or 0 if lag_s has another cause."""
         drain_s = DRAIN_WARM_UP_COUNT * self.cold_s
-        return drain_s if self.age_s < self.cold_s + 2 * drain_s else 0.0
+        return drain_s if self.age_s < self.cold_s + 2 * drain_s and lag_s < drain_s else 0.0
 
     def may_be_cold(self, config: JobConfig) -> bool:
         """Return whether a known warm-up can explain all work since the last move, even if no misses were detected."""

@@ -20,6 +20,7 @@ class _Entry(NamedTuple):
     current: WeightedPlacement
     subtask_count: int
     ready_node_ids: set[str]  # of placed
+    could_move: bool  # False if the job could not have made an interim move, as during a recovery
 
 
 class PendingMoves:
@@ -27,6 +28,7 @@ class PendingMoves:
         self._entries: dict[str, _Entry] = {}  # by job, longest wait first
         self._known_node_ids: set[str] = set()
         self._max_age_s = MAX_AGE_S
+        self._ready_count = 0  # of the nodes of the last cycle
 
     def resume_moves(self, cycle: Cycle) -> None:
         """Add the pending moves of the last cycle to cycle, unless their jobs or nodes have changed."""
@@ -35,6 +37,12 @@ class PendingMoves:
         new_ids = [key for key in nodes if key not in self._known_node_ids]
         if any(nodes[key].is_ready for key in new_ids):
             self.discard_moves()
+        ready_count, previous_count = sum([node.is_ready for node in nodes.values()]), self._ready_count
+        self._ready_count = ready_count
+        if ready_count > previous_count:  # The late jobs share the new slots by their need, whoever waited for them.
+            self._entries = {
+                name: entry for name, entry in self._entries.items() if not entry.placed.move.job.autoscaler.is_late()
+            }
         renamed_ids: dict[str, str] = {}
         entries, self._entries = self._entries, {}
         for name, entry in entries.items():
@@ -64,7 +72,8 @@ class PendingMoves:
                     placed.move.job,
                     {key for key in placed.steps[-1].layout.node_ids if nodes[key].is_ready},
                 )
-                entries[name] = _Entry(placed, cycle.now_s, job.current, _count_requested_subtasks(job), ready_ids)
+                count = _count_requested_subtasks(job)
+                entries[name] = _Entry(placed, cycle.now_s, job.current, count, ready_ids, _can_move(cycle, job))
         self._entries, self._known_node_ids = entries, {key for key, node in nodes.items() if not node.is_hypothetical}
 
     def discard_moves(self) -> None:
@@ -78,6 +87,8 @@ class PendingMoves:
             return False
         if not math.isclose(_count_requested_subtasks(job), entry.subtask_count, rel_tol=_SIZE_TOLERANCE):
             return False
+        if not entry.could_move and _can_move(cycle, job):
+            return False
         if len(entry.ready_node_ids) == len(node_ids) and cycle.is_movable(job, is_drain=True):
             return False
         nodes = cycle.ledger.nodes
@@ -85,6 +96,10 @@ class PendingMoves:
             key in nodes and not nodes[key].is_cordoned and nodes[key].is_ready == (key in entry.ready_node_ids)
             for key in self._known_node_ids.intersection(node_ids)
         )
+
+
+def _can_move(cycle: Cycle, job: ManagedJob) -> bool:
+    return job.can_rescale(cycle.now_s) and not job.lacks_metrics
 
 
 def _count_requested_subtasks(job: ManagedJob) -> int:

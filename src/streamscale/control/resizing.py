@@ -39,9 +39,11 @@ def has_catch_up_subtasks(job: ManagedJob) -> bool:
     )
 
 
-def get_queue_position(job: ManagedJob) -> tuple[bool, float, float, str]:
-    """Running jobs come before new ones; then the longest wait; then the largest, which packs best."""
-    return not job.view.placement, job.pending_since_s, -get_total_slots(job.demand), job.view.name
+def get_queue_position(job: ManagedJob) -> tuple[bool, float, float, float, str]:
+    """Running jobs come before new ones; then the slowest catch-up; the longest wait; the largest, which packs best."""
+    groups = job.decision.groups.values() if job.decision and has_catch_up_subtasks(job) else ()
+    utilization = max([group.utilization for group in groups], default=math.inf)
+    return not job.view.placement, -utilization, job.pending_since_s, -get_total_slots(job.demand), job.view.name
 
 
 class Resizer:
