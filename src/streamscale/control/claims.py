@@ -59,6 +59,8 @@ class Claims:
         timeout_s = max(compute_budget_s(cycle.settings.node_startup_s), MIN_CLAIM_S)
         drain_slots = _forecast_drain_slots(cycle, self.late_jobs | cycle.pending.keys(), remaining_fraction)
         self.drain_limits = {name: slots for name, slots in drain_slots.items() if _has_starting_nodes(cycle, name)}
+        nodes = cycle.ledger.nodes.values()
+        starting_slots = sum([node.capacity.slot_count for node in nodes if not (node.is_ready or node.footprints)])
         for name in sorted(self._claims.keys() | cycle.pending.keys() | self.late_jobs):
             job, claim = cycle.jobs[name], self._claims.setdefault(name, _Claim(now_s))
             is_deciding = job.view.is_running and not job.view.pending_placement and not job.lacks_metrics
@@ -79,7 +81,7 @@ class Claims:
                 missing_slots = required_slots - held_slots
                 usable_slots = _count_usable_slots(job, job.decision) - held_slots
             if _can_use_slots(job):  # The forecast is noisy, and falls as its nodes get closer. It cancels none.
-                usable_slots = max(usable_slots, claim.requested_slots - held_slots)
+                usable_slots = max(usable_slots, min(claim.requested_slots - held_slots, starting_slots))
             self.missing_slots += max(0.0, missing_slots)
             self.usable_slots += max(
                 0.0, missing_slots, usable_slots, 0.0 if name in cycle.pending else claim.awaited_slots
