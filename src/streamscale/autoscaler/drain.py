@@ -19,8 +19,8 @@ from streamscale.autoscaler.timing import MIN_MEASURED_S
 DRAIN_FACTOR = 10.0
 # One that has to wait for nodes lasts this multiple of a rescale or of the slack, if that is less.
 DRAIN_RESCALE_RATIO = 3.0
-# For that, a group gets at most this multiple of its steady size, or of two subtasks. Load above the job's mean can end
-# before its nodes have started, so its multiple is lower by 1. A backfill gets more: see get_max_drain_ratio.
+# For that, a group gets at most this multiple of its steady size, or of two subtasks.
+# A backfill gets more: see get_max_drain_ratio.
 MAX_DRAIN_RATIO = 3.0
 # It costs 45% more than the optimum. In return, a job must be six lead times behind to exceed MAX_DRAIN_RATIO.
 BACKFILL_SHARE = 0.4
@@ -75,7 +75,7 @@ def plan_drain(
     if required_share and measured.duration_s >= MIN_MEASURED_S:
         saturation = min(max(measured.value, headroom.target_utilization), saturation)
     drain_loads = {name: each_s / drain_s for name, each_s in work_s.items()}
-    return Drain(drain_loads, required_share, saturation, max(ratio, MAX_DRAIN_RATIO))
+    return Drain(drain_loads, required_share, saturation, ratio)
 
 
 def get_max_drain_ratio(config: JobConfig, estimate: Estimate, lag_s: float, load: float, mean_load: float) -> float:
@@ -87,7 +87,7 @@ def get_max_drain_ratio(config: JobConfig, estimate: Estimate, lag_s: float, loa
     mean_share = min(mean_load / max(load, 1.0), 1.0)
     idle_s = max(estimate.get_lead_s(config) + config.slack_s, config.timing.smoothing_s)
     backfill_ratio = BACKFILL_SHARE * math.sqrt(compute_budget_s(lag_s) * mean_share / idle_s)
-    return max(MAX_DRAIN_RATIO - 1 + mean_share, backfill_ratio)
+    return max(MAX_DRAIN_RATIO, backfill_ratio)
 
 
 def forecast_drain_ratio(config: JobConfig, estimate: Estimate, headroom: Headroom, lag_s: float) -> float:

@@ -2,7 +2,7 @@
 
 import math
 import traceback
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cached_property
 from typing import NamedTuple
@@ -51,6 +51,16 @@ def isolate_errors(job: str, errors: dict[str, str]) -> Iterator[None]:
         yield
     except Exception:
         errors[job] = traceback.format_exc()
+
+
+def is_waiting_better(awaited_slots: Sequence[tuple[float, int]], added_slots: float, duration_s: float) -> bool:
+    """Return whether a move of duration_s that adds added_slots delays more of awaited_slots than it gains."""
+    later_slots = 0
+    for wait_s, slot_count in awaited_slots:
+        later_slots += slot_count
+        if later_slots * (duration_s - wait_s) > max(added_slots, 1.0) * wait_s:
+            return True
+    return False
 
 
 class Cycle:
@@ -131,8 +141,16 @@ class Cycle:
         )
 
     def get_interim_horizon_s(self, job: ManagedJob) -> float:
-        """Return for how long a move on the ready nodes would serve job until its new nodes are due."""
-        wait_s, _ = max(self.list_awaited_slots(job), default=(0.0, 0))
+        """Return for how long a move on the ready nodes would serve job until its new nodes are due.
+
+        It is 0 while waiting for the next nodes gives more slot seconds, since no move starts during another.
+        """
+        awaited_slots = self.list_awaited_slots(job)
+        added_ids = set(self.pending[job.view.name].steps[-1].layout.node_ids).difference(job.current.layout.node_ids)
+        ready_slots = sum([node.capacity.slot_count for key in added_ids if (node := self.ledger.nodes[key]).is_ready])
+        if is_waiting_better(awaited_slots, ready_slots, min(job.autoscaler.get_rescale_duration_s(), MAX_STEP_S)):
+            return 0.0
+        wait_s, _ = max(awaited_slots, default=(0.0, 0))
         return max(0.0, wait_s - RESCALE_OVERHEAD_S)
 
     def get_max_interim_duration_s(self, job: ManagedJob) -> float:

@@ -36,10 +36,12 @@ class RecentLosses:
     def record_releases(self, node_ids: Collection[str]) -> None:
         self.working_node_ids.difference_update(node_ids)
 
-    def get_remaining_fraction(self) -> float:
-        """Return the part of the working nodes that is expected to last until a node requested now is ready."""
-        lost_fraction = len(self._times_s) / max(len(self.working_node_ids), 1)
-        return 1 - min(LOSS_RECURRENCE_COUNT * lost_fraction, MAX_RECURRING_LOSS_FRACTION)
+    def forecast_lost_count(self) -> float:
+        """Return how many nodes are expected to be lost before a node that is requested now is ready."""
+        return min(LOSS_RECURRENCE_COUNT * len(self._times_s), MAX_RECURRING_LOSS_FRACTION * len(self.working_node_ids))
+
+    def forecast_remaining_fraction(self) -> float:
+        return 1 - self.forecast_lost_count() / max(len(self.working_node_ids), 1)
 
 
 def count_held_slots(cycle: Cycle, placement: Placement) -> int:

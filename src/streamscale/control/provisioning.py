@@ -69,7 +69,7 @@ class Provisioner:
         settings, nodes, now_s, pool = cycle.settings, cycle.ledger.nodes, cycle.now_s, self.spare_pool
         node_slots = settings.node_capacity.slot_count
         has_loss = self._losses.observe_nodes(cycle)
-        self.claims.update_claims(cycle, self._request_limiter, self._losses.get_remaining_fraction())
+        self.claims.update_claims(cycle, self._request_limiter, self._losses.forecast_remaining_fraction())
         spare_slots = {True: 0, False: 0}  # by LedgerNode.is_ready
         free_slots = 0.0
         for node in nodes.values():
@@ -121,6 +121,9 @@ class Provisioner:
         usable_nodes.sort(key=lambda node: (not node.is_slow, node.is_ready))
         empty_slots = sum([node.capacity.slot_count for node in usable_nodes])
         surplus_count = len(cycle.ledger.nodes) - len(empty_nodes) + len(usable_nodes) - cycle.settings.min_nodes
+        # Nodes for the rest of a wave of losses would start too late, but those that are ready are worth keeping.
+        kept_count = int(self._losses.forecast_lost_count())
+        kept_nodes = [node for node in usable_nodes if node.is_ready and not node.is_slow][::-1][:kept_count]
         spare_slots, surplus_nodes = dict(spare_slots), list[LedgerNode]()
         for node in usable_nodes:
             # A starting node does not replace a ready one. The target falls while a spike takes its slots, so a spare
@@ -130,6 +133,7 @@ class Provisioner:
                 self.retain_node(node.node_id, cycle.now_s, cycle.settings.node_startup_s)
             is_claimed = empty_slots - node.capacity.slot_count < round(self.claims.usable_slots)
             is_unneeded = node.node_id in releasable_node_ids and node.node_id not in self._retained_until_s
+            is_unneeded &= node not in kept_nodes
             if not is_claimed and (node.is_slow or (is_unneeded and len(surplus_nodes) < surplus_count)):
                 surplus_nodes.append(node)
                 empty_slots -= node.capacity.slot_count

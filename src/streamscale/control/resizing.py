@@ -10,7 +10,7 @@ import msgspec
 
 from streamscale.autoscaler.decision import Decision, RefusalReason
 from streamscale.autoscaler.settings import get_group_bounds
-from streamscale.control.cycle import Cycle, Move, PlacedMove
+from streamscale.control.cycle import Cycle, Move, PlacedMove, is_waiting_better
 from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
 from streamscale.control.job import ManagedJob
 from streamscale.control.partial_moves import is_worth_moving
@@ -37,6 +37,11 @@ def has_catch_up_subtasks(job: ManagedJob) -> bool:
     return decision is not None and any(
         group.drain_slots > 0 and group.steady_parallelism < group.parallelism for group in decision.groups.values()
     )
+
+
+def is_only_catching_up(job: ManagedJob) -> bool:
+    """Return whether job's move can follow those that keep jobs fresh. One that replaces lost workers too cannot."""
+    return has_catch_up_subtasks(job) and not (job.needs_growth or job.later_steps or job.is_overcommitted)
 
 
 def get_queue_position(job: ManagedJob) -> tuple[bool, float, float, float, str]:
@@ -156,12 +161,7 @@ def _delays_larger_move(cycle: Cycle, job: ManagedJob) -> bool:
         return False
     objective = job.build_objective(move.demand, cycle.ledger.speeds)
     duration_s = sum(itertools.starmap(objective.estimate_move_s, itertools.pairwise([job.current, *steps])))
-    later_slots = 0
-    for wait_s, slot_count in cycle.list_awaited_slots(job):
-        later_slots += slot_count
-        if later_slots * (duration_s - wait_s) > max(slots - held_slots, 1.0) * wait_s:
-            return True
-    return bool(job.later_steps)
+    return bool(job.later_steps) or is_waiting_better(cycle.list_awaited_slots(job), slots - held_slots, duration_s)
 
 
 def _plan_partial_move(cycle: Cycle, move: Move) -> RefusalReason:
