@@ -20,7 +20,13 @@ from streamscale.control.pending_moves import PendingMoves
 from streamscale.control.preemption import Preemptor
 from streamscale.control.provisioning import Provisioner, SpareStatus, is_request_overdue
 from streamscale.control.refusals import RefusingNodes
-from streamscale.control.resizing import Resizer, get_queue_position, has_catch_up_subtasks, needs_resizing
+from streamscale.control.resizing import (
+    Resizer,
+    get_queue_position,
+    has_catch_up_subtasks,
+    is_only_catching_up,
+    needs_resizing,
+)
 from streamscale.control.saturated_nodes import SaturatedNodes
 from streamscale.control.shortages import Shortages
 from streamscale.control.stragglers import StragglerObserver
@@ -321,8 +327,7 @@ class ControlLoop:
                     allow_catch_up = all(
                         name == job.view.name or get_priority_index(self.jobs[name]) > index for name in shortages
                     )
-                    is_for_backlog = has_catch_up_subtasks(job) and not (job.needs_growth or job.later_steps)
-                    is_selected = (allow_catch_up and is_for_backlog) == is_catching_up
+                    is_selected = (allow_catch_up and is_only_catching_up(job)) == is_catching_up
                     if is_selected and (refusal := self._resizer.plan_resize(cycle, job, allow_catch_up)):
                         refusals[job.view.name] = refusal
 
