@@ -220,7 +220,9 @@ class JobAutoscaler:
             return 0.0
         ratio = min(
             forecast_drain_ratio(config, self._estimate, headroom, lag_s),
-            get_max_drain_ratio(config, self._estimate, lag_s, load_slots, self._risk.freshness.mean_load.value),
+            get_max_drain_ratio(
+                config, self._estimate, headroom, lag_s, load_slots, self._risk.freshness.mean_load.value
+            ),
         )
         # The steady reservation of a scale-up includes the rest of a rise.
         steady_slots = {
@@ -229,6 +231,14 @@ class JobAutoscaler:
         }
         slots = [min(ratio * each, config.bounds[name][1]) for name, each in steady_slots.items()]
         return min(sum(slots), config.settings.slot_quota or math.inf)
+
+    def release_held_slots(self) -> None:
+        """Stop reserving slots for subtasks that only damping keeps."""
+        self._measured_groups = {
+            name: replace(group, reserved_slots=min(group.reserved_slots, group.planned_slots))
+            for name, group in self._measured_groups.items()
+        }
+        self._steady_decision = None
 
     def get_rescale_duration_s(self) -> float:
         """Return the expected duration of a move, with its transfer even if none has been measured."""

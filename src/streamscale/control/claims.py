@@ -35,11 +35,14 @@ class Claims:
         # By job whose nodes are starting: the slots for the backlog that those will leave. More would start too late.
         self.drain_limits: dict[str, float] = {}
         self.late_jobs: set[str] = set()
+        self._waiting_late_jobs: set[str] = set()  # they get the slots of the jobs that catch up
         self._claims: dict[str, _Claim] = {}
 
     def record_evaluation(self, job: ManagedJob, now_s: float) -> None:
         name = job.view.name
         if not job.autoscaler.is_late():
+            if name in self.late_jobs and self._waiting_late_jobs - {name}:
+                job.autoscaler.release_held_slots()
             self.late_jobs.discard(name)
         elif name not in self.late_jobs:
             self.late_jobs.add(name)
@@ -57,6 +60,7 @@ class Claims:
         now_s, self.missing_slots, self.usable_slots = cycle.now_s, 0.0, 0.0
         # A job that does not use its claim, as when it keeps failing, holds no node for longer than this.
         timeout_s = max(compute_budget_s(cycle.settings.node_startup_s), MIN_CLAIM_S)
+        self._waiting_late_jobs = self.late_jobs & (cycle.pending.keys() | cycle.postponed_resizes)
         drain_slots = _forecast_drain_slots(cycle, self.late_jobs | cycle.pending.keys(), remaining_fraction)
         self.drain_limits = {name: slots for name, slots in drain_slots.items() if _has_starting_nodes(cycle, name)}
         nodes = cycle.ledger.nodes.values()
