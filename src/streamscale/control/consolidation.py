@@ -9,6 +9,7 @@ from streamscale.control.reconciler import LIFETIME_RANGE_S, reconcile_moves
 from streamscale.scheduler.demand import get_total_slots
 from streamscale.scheduler.ledger import LedgerNode
 from streamscale.scheduler.objective import price_rescale
+from streamscale.scheduler.zones import rank_within_zones
 
 # A job with several workers is consolidated up to this load, so that noise does not spread it again.
 MAX_CONSOLIDATED_LOAD = 0.97
@@ -49,7 +50,8 @@ class SurplusObserver:
         """Return whether any of nodes is emptied."""
         emptied_count = failure_count = 0
         examined: set[tuple[str, ...]] = set()  # a job that leaves one of its nodes leaves all that it does not need
-        for node in sorted(nodes, key=_get_release_order):
+        ranks = rank_within_zones(sorted(nodes, key=_get_release_order)[::-1])
+        for node in sorted(ranks, key=lambda node: (-ranks[node], _get_release_order(node))):
             names = tuple([name for name, footprint in node.footprints.items() if footprint.final_worker_count])
             if not names or names in examined or free_slots < node.capacity.slot_count:
                 continue

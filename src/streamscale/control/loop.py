@@ -264,7 +264,7 @@ class ControlLoop:
                 self._changed_jobs |= self._jobs_on_unknown_nodes
                 if not view.is_ready:
                     self.provisioner.retain_node(view.node_id, now_s)
-            is_cordoned = view.is_draining or view.is_terminating
+            node.zone, is_cordoned = view.zone, view.is_draining or view.is_terminating
             if view.node_id in quarantined_ids and not node.footprints:
                 # A pool without a better agent would only return the same one.
                 is_cordoned |= self.settings.can_replace_nodes

@@ -14,6 +14,7 @@ from streamscale.control.node_requests import RequestLimiter
 from streamscale.control.spares import SparePool
 from streamscale.control.views import ClusterSettings, NodeView
 from streamscale.scheduler.ledger import LedgerNode
+from streamscale.scheduler.zones import rank_within_zones
 
 # A node request that is still pending after this many start-ups, plus the margin, is replaced.
 REQUEST_TIMEOUT_STARTUPS = 3.0
@@ -116,9 +117,10 @@ class Provisioner:
         releasable_node_ids: Collection[str],
         spare_slots: dict[bool, int],
     ) -> list[LedgerNode]:
-        """Return the usable ones of empty_nodes that exceed the target: slow ones first, and then the newest."""
-        usable_nodes = [node for node in reversed(empty_nodes) if node.is_usable]
-        usable_nodes.sort(key=lambda node: (not node.is_slow, node.is_ready))
+        """Return the usable ones of empty_nodes that exceed the target: slow first, then a full zone's newest."""
+        used_nodes = (node for node in cycle.ledger.nodes.values() if node.footprints) if empty_nodes else ()
+        ranks = rank_within_zones([node for node in empty_nodes if node.is_usable], used_nodes)
+        usable_nodes = sorted(ranks, key=lambda node: (not node.is_slow, node.is_ready, -ranks[node]))
         empty_slots = sum([node.capacity.slot_count for node in usable_nodes])
         surplus_count = len(cycle.ledger.nodes) - len(empty_nodes) + len(usable_nodes) - cycle.settings.min_nodes
         # Nodes for the rest of a wave of losses would start too late, but those that are ready are worth keeping.

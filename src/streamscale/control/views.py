@@ -34,6 +34,7 @@ class NodeView(msgspec.Struct, frozen=True):
     requested_at_s: float = 0.0
     is_draining: bool = False  # everything must move off the node
     is_terminating: bool = False  # it drains, and may stop before a replacement is ready
+    zone: str = ""
 
 
 class JobView(msgspec.Struct, frozen=True):

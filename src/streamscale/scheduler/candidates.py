@@ -30,6 +30,7 @@ from streamscale.scheduler.placement import NodeFilter, place_job
 from streamscale.scheduler.shares import LOAD_TOLERANCE
 from streamscale.scheduler.shifted_loads import compute_unrelieved_peak_load
 from streamscale.scheduler.spreading import MIN_SPREAD_NODE_COUNT
+from streamscale.scheduler.zones import rank_within_zones
 
 # The busiest worker is lowered towards the mean, but not below this load.
 _MIN_LEVELLING_LIMIT = 0.9
@@ -103,6 +104,8 @@ class _Search:
         self._resident = dict(get_footprints(current, current, demand))
         nodes = (ledger.nodes.get(key) for key in self._resident if key not in options.nodes.excluded_node_ids)
         self._own_nodes = sorted((node for node in nodes if node and not node.is_cordoned), key=self._get_release_order)
+        ranks = rank_within_zones(self._own_nodes)
+        self._own_nodes.sort(key=lambda node: (node.is_slow, not node.is_in_use, ranks[node]))
         self._surplus_nodes = self._find_surplus_nodes()
         self._own_nodes.sort(key=lambda node: (node.is_slow or node.is_straggler, node in self._surplus_nodes))
 
@@ -237,7 +240,7 @@ class _Search:
             if node.free_slots < largest_slots and in_use.accepts_node(node) and node.node_id not in own_ids
         )
         yield from itertools.islice(fragments, missing_count)
-        yield from node_filter.iterate_best_fit(ledger, largest_slots)
+        yield from node_filter.iterate_best_fit(ledger, largest_slots, self._own_nodes)
         slow_nodes = (node for node in map(ledger.nodes.__getitem__, sorted(ledger.speeds)) if node.is_slow)
         usable_nodes = (node for node in slow_nodes if node.is_usable and not node.is_straggler)
         yield from filter(node_filter.accepts_node, usable_nodes)

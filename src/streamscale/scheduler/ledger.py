@@ -35,6 +35,7 @@ class LedgerNode:
     is_straggler: bool = False  # a wide job waits for it, so it gets no further work, whatever its speed
     speed: float = 1.0
     requested_at_s: float = 0.0
+    zone: str = ""
     is_hypothetical: bool = False  # not requested yet
     withheld_slots: float = 0.0  # reserved in total, by no job; see control/saturated_nodes.py
     total: Footprint = field(default_factory=Footprint)

@@ -1,7 +1,7 @@
 """Best-fit placement at equal shares, for a job that starts or that leaves all of its nodes."""
 
 import itertools
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -9,6 +9,7 @@ from streamscale.graph.assignment import Placement, Slot
 from streamscale.graph.fitting import assign_to_smallest_subtasks
 from streamscale.scheduler.demand import ROUNDING_TOLERANCE, JobDemand, get_total_slots, get_worker_memory_bytes
 from streamscale.scheduler.ledger import Ledger, LedgerNode
+from streamscale.scheduler.zones import rank_within_zones
 
 
 class NodeFilter(msgspec.Struct, frozen=True):
@@ -19,16 +20,31 @@ class NodeFilter(msgspec.Struct, frozen=True):
     # If set, starting nodes count too. It adds a node to the ledger, or returns None if the cluster cannot grow.
     add_node: Callable[[], LedgerNode | None] | None = None
 
-    def iterate_best_fit(self, ledger: Ledger, min_free_slots: float) -> Iterator[LedgerNode]:
-        """Yield the nodes that have min_free_slots, fullest first, and then new nodes."""
-        for node in ledger.iterate_best_fit(min_free_slots - ROUNDING_TOLERANCE, self.add_node is not None):
-            if self.accepts_node(node):
-                yield node
+    def iterate_best_fit(
+        self, ledger: Ledger, min_free_slots: float, held_nodes: Iterable[LedgerNode] | None = None
+    ) -> Iterator[LedgerNode]:
+        """Yield the nodes that have min_free_slots, fullest first, and then new nodes.
+
+        With a job's held_nodes, equally empty nodes come in the order that spreads the job over the zones.
+        """
+        fitting = ledger.iterate_best_fit(min_free_slots - ROUNDING_TOLERANCE, self.add_node is not None)
+        if held_nodes is None:
+            yield from filter(self.accepts_node, fitting)
+        else:
+            yield from _alternate_zones(filter(self.accepts_node, fitting), held_nodes)
         if self.add_node and self.uses_empty_nodes:
             yield from iter(self.add_node, None)
 
     def accepts_node(self, node: LedgerNode) -> bool:
         return node.node_id not in self.excluded_node_ids and (self.uses_empty_nodes or node.is_in_use)
+
+
+def _alternate_zones(nodes: Iterable[LedgerNode], held_nodes: Iterable[LedgerNode]) -> Iterator[LedgerNode]:
+    held = dict.fromkeys(held_nodes)
+    for _, equal in itertools.groupby(nodes, lambda node: node if node.footprints else (node.is_ready, node.capacity)):
+        ranks = rank_within_zones([node for node in equal if node not in held], held)
+        held |= dict.fromkeys(ranks)
+        yield from sorted(ranks, key=ranks.__getitem__)
 
 
 def place_job(
@@ -55,7 +71,7 @@ def place_job(
         for index, size_bytes in zip(assign_to_smallest_subtasks(sizes, group.parallelism), sizes, strict=True):
             missing[name][index] += size_bytes
     known_node_count = len(ledger.nodes)
-    for node in nodes.iterate_best_fit(ledger, min(group.subtask_slots for group in demand.values())):
+    for node in nodes.iterate_best_fit(ledger, min(group.subtask_slots for group in demand.values()), ()):
         if not _fill_node(node, demand, missing, slots) and len(ledger.nodes) > known_node_count:
             break  # no new node holds the remaining subtasks
         if not any(missing.values()):

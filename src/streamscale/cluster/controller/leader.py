@@ -3,7 +3,9 @@
 import asyncio
 import itertools
 import math
+import statistics
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Collection
 from contextlib import asynccontextmanager, closing, suppress
 
@@ -42,6 +44,8 @@ TICK_INTERVAL_S = 0.1
 PLANNING_PAUSE_FACTOR = 4.0
 PLANNING_PAUSE_PER_JOB_S = 0.0015  # beyond its own duration, at most
 MAX_PLANNING_PAUSE_S = 3.0
+# The median of this many cycles limits that duration, so that no job waits for a pause after a wide job's search.
+PLANNING_PAUSE_CYCLE_COUNT = 5
 # The pause is extended up to this multiple while no job has changed or waits for a placement.
 IDLE_PLANNING_PAUSE_FACTOR = 20.0
 MAX_IDLE_PLANNING_PAUSE_S = 1.0
@@ -138,6 +142,7 @@ class Leader:
             await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _plan_cycles(self) -> None:
+        durations_s = deque[float](maxlen=PLANNING_PAUSE_CYCLE_COUNT)
         while True:
             async with self._loop_lock:
                 started_s = time.monotonic()
@@ -146,6 +151,8 @@ class Leader:
                 duration_s = time.monotonic() - started_s
             if duration_s > SLOW_CYCLE_S:
                 logger.warning("slow planning cycle", duration_s=duration_s)
+            durations_s.append(duration_s)
+            duration_s = min(duration_s, statistics.median_low(durations_s))
             pause_s = min(
                 duration_s * PLANNING_PAUSE_FACTOR, duration_s + len(self.table.jobs) * PLANNING_PAUSE_PER_JOB_S
             )

@@ -134,6 +134,7 @@ class NodeManager:
                     node.allocation.requested_at_s,
                     node.allocation.is_draining or is_leaving,
                     self.health.has_partial_failure(node_id) or remaining_s <= URGENT_DRAIN_S,
+                    node.allocation.zone,
                 )
             )
         return views
