@@ -85,6 +85,7 @@ class Cycle:
         self.underprovisioned_jobs: set[str] = set()  # they lack what they need to stay fresh, even with new nodes
         self.remaining_start_count = max_start_count
         self.deferred_starts: list[ManagedJob] = []  # beyond max_start_count
+        self.last_arrival_at_s = -math.inf  # when a node last became ready
         self.has_postponed_search = False
         self.postponed_resizes: set[str] = set()
         self._new_node_ids: list[str] = []
@@ -133,9 +134,10 @@ class Cycle:
     def list_awaited_slots(self, job: ManagedJob) -> list[tuple[float, int]]:
         """Return (the time until it is due, its slots) for each starting node of job's pending move, earliest first."""
         nodes = map(self.ledger.nodes.__getitem__, self.pending[job.view.name].steps[-1].layout.node_ids)
-        # A node that is overdue is expected to take as long again.
+        # Nodes that were requested together arrive together. An overdue one is expected to take as long again.
+        startup_s, arrival_s = self.settings.node_startup_s, self.last_arrival_at_s
         return sorted(
-            (abs(node.requested_at_s + self.settings.node_startup_s - self.now_s), node.capacity.slot_count)
+            (abs(max(node.requested_at_s + startup_s, arrival_s) - self.now_s), node.capacity.slot_count)
             for node in nodes
             if not node.is_ready
         )

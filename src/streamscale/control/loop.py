@@ -327,7 +327,8 @@ class ControlLoop:
                     allow_catch_up = all(
                         name == job.view.name or get_priority_index(self.jobs[name]) > index for name in shortages
                     )
-                    is_selected = (allow_catch_up and is_only_catching_up(job)) == is_catching_up
+                    is_for_backlog = is_only_catching_up(job, self._overloads.has_overloaded_worker(job))
+                    is_selected = (allow_catch_up and is_for_backlog) == is_catching_up
                     if is_selected and (refusal := self._resizer.plan_resize(cycle, job, allow_catch_up)):
                         refusals[job.view.name] = refusal
 

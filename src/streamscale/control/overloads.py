@@ -41,6 +41,9 @@ class OverloadObserver:
         self._job_horizons.end_back_offs()
         self._node_horizons.end_back_offs()
 
+    def has_overloaded_worker(self, job: ManagedJob) -> bool:
+        return job.view.name in self._peak_loads
+
     def must_shed_load(self, job: ManagedJob) -> bool:
         """Return whether a slow node saturates one of the job's workers."""
         return self._peak_loads.get(job.view.name, 0.0) > job.saturation_limit and bool(self._list_slow_nodes(job))

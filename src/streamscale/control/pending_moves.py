@@ -29,6 +29,7 @@ class PendingMoves:
         self._known_node_ids: set[str] = set()
         self._max_age_s = MAX_AGE_S
         self._ready_count = 0  # of the nodes of the last cycle
+        self._last_arrival_at_s = -math.inf
 
     def resume_moves(self, cycle: Cycle) -> None:
         """Add the pending moves of the last cycle to cycle, unless their jobs or nodes have changed."""
@@ -39,10 +40,13 @@ class PendingMoves:
             self.discard_moves()
         ready_count, previous_count = sum([node.is_ready for node in nodes.values()]), self._ready_count
         self._ready_count = ready_count
-        if ready_count > previous_count:  # The late jobs share the new slots by their need, whoever waited for them.
+        if ready_count > previous_count:
+            self._last_arrival_at_s = cycle.now_s
+            # The late jobs share the new slots by their need, whoever waited for them.
             self._entries = {
                 name: entry for name, entry in self._entries.items() if not entry.placed.move.job.autoscaler.is_late()
             }
+        cycle.last_arrival_at_s = self._last_arrival_at_s
         renamed_ids: dict[str, str] = {}
         entries, self._entries = self._entries, {}
         for name, entry in entries.items():

@@ -39,9 +39,12 @@ def has_catch_up_subtasks(job: ManagedJob) -> bool:
     )
 
 
-def is_only_catching_up(job: ManagedJob) -> bool:
-    """Return whether job's move can follow those that keep jobs fresh. One that replaces lost workers too cannot."""
-    return has_catch_up_subtasks(job) and not (job.needs_growth or job.later_steps or job.is_overcommitted)
+def is_only_catching_up(job: ManagedJob, has_overloaded_worker: bool) -> bool:
+    """Return whether job's move can follow those that keep jobs fresh.
+
+    One that also relieves an overloaded worker cannot: a migration would come first, and delay it.
+    """
+    return has_catch_up_subtasks(job) and not (job.needs_growth or job.later_steps or has_overloaded_worker)
 
 
 def get_queue_position(job: ManagedJob) -> tuple[bool, float, float, float, str]:
