@@ -9,7 +9,6 @@ from streamscale.autoscaler.drain import MAX_DRAIN_RATIO
 from streamscale.autoscaler.holds import compute_budget_s
 from streamscale.control.cycle import Cycle
 from streamscale.control.job import ManagedJob
-from streamscale.control.node_loss import DEGRADED_BUSY_FRACTION
 from streamscale.control.node_requests import RequestLimiter
 from streamscale.graph.transfer import MAX_BUSY_FRACTION
 
@@ -126,7 +125,8 @@ def _forecast_drain_slots(cycle: Cycle, names: Collection[str], remaining_fracti
     jobs = [cycle.jobs[name] for name in sorted(names)]
     jobs = [job for job in jobs if _can_use_slots(job) and job.autoscaler.can_forecast_backlog()]
     backlogs_s = {
-        job: job.autoscaler.forecast_backlog_s(_sum_usable_slots(cycle, job, remaining_fraction)) for job in jobs
+        job: job.autoscaler.forecast_backlog_s(remaining_fraction * _sum_ready_slots(cycle, job.view.name))
+        for job in jobs
     }
     if not (total_s := sum(backlogs_s.values())):
         return {job.view.name: 0.0 for job in jobs}
@@ -143,16 +143,14 @@ def _forecast_drain_slots(cycle: Cycle, names: Collection[str], remaining_fracti
     }
 
 
-def _sum_usable_slots(cycle: Cycle, job: ManagedJob, remaining_fraction: float) -> float:
+def _sum_ready_slots(cycle: Cycle, name: str) -> float:
     """Return the part of the ready nodes that the job can use until its pending move."""
     ready_slots = 0.0
-    for node_id, footprint in cycle.ledger.get_footprints(job.view.name).items():
+    for node_id, footprint in cycle.ledger.get_footprints(name).items():
         node, slots = cycle.ledger.nodes.get(node_id), footprint.final_slots + footprint.waiting_slots
         if node and node.is_ready and slots:
             ready_slots += slots * min(1.0, node.capacity.slot_count / node.occupied_slots) * node.speed
-    # The survivors of a loss are loaded unevenly.
-    is_degraded = remaining_fraction < 1 or job.is_overcommitted
-    return ready_slots * remaining_fraction * (DEGRADED_BUSY_FRACTION / MAX_BUSY_FRACTION if is_degraded else 1.0)
+    return ready_slots
 
 
 def _sum_held_slots(cycle: Cycle, name: str) -> float:

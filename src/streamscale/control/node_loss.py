@@ -12,13 +12,16 @@ from streamscale.scheduler.demand import JobDemand, get_total_slots
 
 # The survivors of a lost node may be this busy on average. Levelling leaves the busiest well above that.
 DEGRADED_BUSY_FRACTION = 0.8
-# Losses come in waves. Those of the last start-up are expected to recur this often before new nodes are ready.
-LOSS_RECURRENCE_COUNT = 2
-MAX_RECURRING_LOSS_FRACTION = 0.2  # of the nodes; a larger loss, such as a zone's, is no wave
+# Losses come in waves. After each, this many more nodes are expected to be lost before a new one is ready.
+FOLLOWING_LOSS_COUNT = 2
+# A loss leaves the survivors' subtasks uneven, so it costs a job this multiple of the node's capacity.
+LOST_CAPACITY_RATIO = 2.0
+MAX_LOST_CAPACITY_FRACTION = 1 / 3
+_SIMULTANEOUS_S = 5.0  # nodes that are lost within this time, as with their zone, count as one loss
 
 
 class RecentLosses:
-    """The nodes that were lost within the last start-up. One that must be drained counts as lost."""
+    """The losses of nodes within the last start-up. A node that must be drained counts as lost."""
 
     def __init__(self) -> None:
         self.working_node_ids: set[str] = set()  # without those that the last cycle released
@@ -26,22 +29,26 @@ class RecentLosses:
 
     def observe_nodes(self, cycle: Cycle) -> bool:
         """Call it in every cycle. Return whether a node was lost since the last one."""
+        now_s, times_s = cycle.now_s, self._times_s
         node_ids = {key for key, node in cycle.ledger.nodes.items() if node.is_ready and not node.is_cordoned}
-        lost_count, self.working_node_ids = len(self.working_node_ids - node_ids), node_ids
-        self._times_s.extend([cycle.now_s] * lost_count)
-        while self._times_s and not 0 <= cycle.now_s - self._times_s[0] <= cycle.settings.node_startup_s:
-            self._times_s.popleft()
-        return lost_count > 0
+        has_loss, self.working_node_ids = not self.working_node_ids <= node_ids, node_ids
+        while times_s and not 0 <= now_s - times_s[0] < cycle.settings.node_startup_s:
+            times_s.popleft()
+        if has_loss and not (times_s and now_s - times_s[-1] < _SIMULTANEOUS_S):
+            times_s.append(now_s)
+        return has_loss
 
     def record_releases(self, node_ids: Collection[str]) -> None:
         self.working_node_ids.difference_update(node_ids)
 
-    def forecast_lost_count(self) -> float:
+    def forecast_lost_count(self) -> int:
         """Return how many nodes are expected to be lost before a node that is requested now is ready."""
-        return min(LOSS_RECURRENCE_COUNT * len(self._times_s), MAX_RECURRING_LOSS_FRACTION * len(self.working_node_ids))
+        return FOLLOWING_LOSS_COUNT * len(self._times_s)
 
     def forecast_remaining_fraction(self) -> float:
-        return 1 - self.forecast_lost_count() / max(len(self.working_node_ids), 1)
+        """Return the part of the ready capacity that those losses leave."""
+        lost_fraction = LOST_CAPACITY_RATIO * self.forecast_lost_count() / max(len(self.working_node_ids), 1)
+        return 1 - min(lost_fraction, MAX_LOST_CAPACITY_FRACTION)
 
 
 def count_held_slots(cycle: Cycle, placement: Placement) -> int:

@@ -124,7 +124,7 @@ class Provisioner:
         empty_slots = sum([node.capacity.slot_count for node in usable_nodes])
         surplus_count = len(cycle.ledger.nodes) - len(empty_nodes) + len(usable_nodes) - cycle.settings.min_nodes
         # Nodes for the rest of a wave of losses would start too late, but those that are ready are worth keeping.
-        kept_count = int(self._losses.forecast_lost_count())
+        kept_count = self._losses.forecast_lost_count()
         kept_nodes = [node for node in usable_nodes if node.is_ready and not node.is_slow][::-1][:kept_count]
         spare_slots, surplus_nodes = dict(spare_slots), list[LedgerNode]()
         for node in usable_nodes:
