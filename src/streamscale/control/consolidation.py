@@ -1,5 +1,6 @@
 """Proposes to empty nodes while the nodes in use have a node's worth of free slots."""
 
+from collections import Counter
 from weakref import WeakKeyDictionary
 
 from streamscale.control.cycle import Cycle, Move
@@ -13,6 +14,8 @@ from streamscale.scheduler.zones import rank_within_zones
 
 # A job with several workers is consolidated up to this load, so that noise does not spread it again.
 MAX_CONSOLIDATED_LOAD = 0.97
+# A zone with less than this part of the largest one's nodes gives one up only if the surplus lasts.
+MIN_ZONE_RATIO = 0.9
 
 
 class SurplusObserver:
@@ -51,7 +54,11 @@ class SurplusObserver:
         emptied_count = failure_count = 0
         examined: set[tuple[str, ...]] = set()  # a job that leaves one of its nodes leaves all that it does not need
         ranks = rank_within_zones(sorted(nodes, key=_get_release_order)[::-1])
+        zone_counts = Counter(node.zone for node in nodes)
         for node in sorted(ranks, key=lambda node: (-ranks[node], _get_release_order(node))):
+            is_zone_small = zone_counts[node.zone] < MIN_ZONE_RATIO * max(zone_counts.values())
+            if is_zone_small and horizon_s < LIFETIME_RANGE_S[1]:
+                continue
             names = tuple([name for name, footprint in node.footprints.items() if footprint.final_worker_count])
             if not names or names in examined or free_slots < node.capacity.slot_count:
                 continue
@@ -66,6 +73,7 @@ class SurplusObserver:
             moves = (_build_move(job, node) for job in jobs)
             if reconcile_moves(cycle, moves, jobs_horizon_s, cycle.node_request_cost, may_wait=False):
                 emptied_count, free_slots = emptied_count + 1, free_slots - node.capacity.slot_count
+                zone_counts[node.zone] -= 1
             else:
                 failure_count += 1
                 self._retry_at_s[jobs[0]] = cycle.now_s + jobs_horizon_s / 4

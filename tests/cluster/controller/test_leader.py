@@ -1,3 +1,5 @@
+import pytest
+
 from streamscale.autoscaler.holds import RunningMean
 from streamscale.autoscaler.spares import SpareSizer
 from streamscale.cluster.api import RescaleRequest
@@ -5,7 +7,7 @@ from streamscale.cluster.config import ControllerConfig
 from streamscale.cluster.controller import endpoints
 from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.autoscaling import AutoscalingDriver
-from streamscale.cluster.controller.leader import start_leader
+from streamscale.cluster.controller.leader import compute_planning_pause_s, start_leader
 from streamscale.cluster.submission import SubmitRequest
 from streamscale.control.node_speeds import NodeSpeeds, SavedSpeeds
 from streamscale.protocol.worker import JobProgram
@@ -38,6 +40,13 @@ async def test_new_leader_does_not_pace_its_first_evaluation_of_each_job(tmp_pat
         monkeypatch.setattr(AutoscalingDriver, "evaluate_job", lambda _, job, now_s: evaluated_names.add(job.name))
         async with start_leader(config, term, object_store, None):
             await wait_until_async(lambda: evaluated_names == names)
+
+
+@pytest.mark.parametrize(
+    ("durations_s", "expected_s"), [((0.05, 0.05, 0.8), 0.2), ((0.05, 0.7, 0.8), 2.8), ((0.8, 0.8, 0.05), 0.2)]
+)
+def test_one_long_cycle_does_not_lengthen_the_pause_after_it(durations_s, expected_s):
+    assert compute_planning_pause_s(durations_s, 4000) == pytest.approx(expected_s)
 
 
 async def test_new_leader_inherits_the_history_of_the_spare_pool(tmp_path, object_store):

@@ -6,7 +6,7 @@ import math
 import statistics
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Sequence
 from contextlib import asynccontextmanager, closing, suppress
 
 import structlog
@@ -152,11 +152,7 @@ class Leader:
             if duration_s > SLOW_CYCLE_S:
                 logger.warning("slow planning cycle", duration_s=duration_s)
             durations_s.append(duration_s)
-            duration_s = min(duration_s, statistics.median_low(durations_s))
-            pause_s = min(
-                duration_s * PLANNING_PAUSE_FACTOR, duration_s + len(self.table.jobs) * PLANNING_PAUSE_PER_JOB_S
-            )
-            await asyncio.sleep(min(max(TICK_INTERVAL_S, pause_s), MAX_PLANNING_PAUSE_S))
+            await asyncio.sleep(compute_planning_pause_s(durations_s, len(self.table.jobs)))
             due_s = started_s + min(duration_s * IDLE_PLANNING_PAUSE_FACTOR, MAX_IDLE_PLANNING_PAUSE_S)
             while (remaining_s := due_s - time.monotonic()) > 0 and not self.driver.has_pending_changes():
                 await asyncio.sleep(min(remaining_s, TICK_INTERVAL_S))
@@ -285,6 +281,13 @@ class Leader:
                 if is_expired and await self.table.compare_and_swap(revision, replace(record, manual_parallelism=None)):
                     reason = f"The manual rescale could not be placed within {timeout_s:.0f} s."
                     self.archive.add_entry(name, create_entry(now_s, "refuse", reason))
+
+
+def compute_planning_pause_s(durations_s: Sequence[float], job_count: int) -> float:
+    """durations_s has those of the latest cycles, oldest first."""
+    duration_s = min(durations_s[-1], statistics.median_low(durations_s))
+    pause_s = min(duration_s * PLANNING_PAUSE_FACTOR, duration_s + job_count * PLANNING_PAUSE_PER_JOB_S)
+    return min(max(TICK_INTERVAL_S, pause_s), MAX_PLANNING_PAUSE_S)
 
 
 def get_worst_freshness_s(statuses: list[JobStatus]) -> float | None:
