@@ -78,7 +78,7 @@ def test_scale_up_for_a_backlog_replaces_lost_workers_in_the_same_move():
     cluster.set_view(cluster.views["job"], is_running=True)
     cluster.nodes |= {key: NodeView(key, CAPACITY, True) for key in "abc"}
     cluster.rescales.clear()
-    set_backlog(cluster, "job", 8, utilization=0.9)
+    set_backlog(cluster, "job", 8, utilization=0.7)
     cluster.run_cycles(2)
     assert [(action.cause, len(set(action.placement["events"]))) for action in cluster.rescales] == [("policy", 8)]
 
