@@ -3,12 +3,11 @@
 import pytest
 
 from streamscale.autoscaler.decision import Headroom
-from streamscale.control.views import NodeView
 from streamscale.graph.assignment import Slot
 from streamscale.scheduler.demand import GroupDemand, NodeResources
 from streamscale.scheduler.recovery import place_lost_subtasks
 from tests.support.expectations import get_report_value, simulate_report
-from tests.support.fake_cluster import CAPACITY, STARTUP_S, FakeCluster, start_cluster
+from tests.support.fake_cluster import STARTUP_S, FakeCluster, start_cluster
 from tests.support.scenarios import build_event, create_scenario
 
 
@@ -22,6 +21,14 @@ def set_backlog(cluster, name, count, utilization):
     fields = {"steady_parallelism": current, "drain_slots": count - current, "interim_slots": current}
     cluster.set_decision(name, count, count, utilization=utilization, load_slots=utilization * current, **fields)
     set_late(cluster, name)
+
+
+def receive_nodes(cluster, wait_s):
+    """Two of the starting nodes are ready after wait_s, and the others a second later."""
+    node_ids = [key for key, node in cluster.nodes.items() if not node.is_ready]
+    for hung_ids, duration_s in ((node_ids, wait_s - 1), (node_ids[2:], 1), ((), 1)):
+        cluster.hung_node_ids = set(hung_ids)
+        cluster.run_cycles(duration_s)
 
 
 @pytest.mark.parametrize(("is_late", "expected_count"), [(True, 200), (False, 198)])
@@ -51,12 +58,7 @@ def test_scale_up_waits_for_the_rest_of_a_batch_of_nodes(delay_s):
     cluster.set_decision("job", 24, 21.6, utilization=4)
     set_late(cluster, "job")
     cluster.run_cycles(1)
-    first_id, *other_ids = [key for key, node in cluster.nodes.items() if not node.is_ready]
-    cluster.hung_node_ids = {first_id, *other_ids}
-    cluster.run_cycles(STARTUP_S + delay_s - 1)
-    for node_ids in (set(other_ids), set()):
-        cluster.hung_node_ids = node_ids
-        cluster.run_cycles(1)
+    receive_nodes(cluster, STARTUP_S + delay_s)
     assert [len(action.placement["events"]) for action in cluster.rescales] == [24]
 
 
@@ -69,18 +71,18 @@ def test_new_slots_go_to_the_job_that_catches_up_slowest():
     assert [len(cluster.get_slots(name)) for name in ("early", "slow")] == [2, 4]
 
 
-def test_scale_up_for_a_backlog_replaces_lost_workers_in_the_same_move():
-    cluster = start_cluster({"job": (4, 3.6)}, max_nodes=20)
+def test_migration_to_the_first_new_nodes_does_not_delay_the_scale_up_for_a_backlog():
+    cluster = start_cluster({"job": (6, 5.4)}, max_nodes=20)
     slots = cluster.get_slots("job")
-    placement = {"events": (*slots[:3], slots[0])}
-    cluster.set_view(cluster.views["job"], placement=placement, generation=9, is_running=False)
-    cluster.run_cycles(STARTUP_S)
-    cluster.set_view(cluster.views["job"], is_running=True)
-    cluster.nodes |= {key: NodeView(key, CAPACITY, True) for key in "abc"}
+    survivors = [slot for slot in slots if slot.node_id != slots[0].node_id]
+    cluster.nodes = {key: node for key, node in cluster.nodes.items() if Slot(key, 0) in survivors}
+    cluster.set_view(cluster.views["job"], placement={"events": (*survivors, *survivors[:2])}, generation=9)
+    cluster.run_cycles(STARTUP_S // 2)
     cluster.rescales.clear()
-    set_backlog(cluster, "job", 8, utilization=0.7)
-    cluster.run_cycles(2)
-    assert [(action.cause, len(set(action.placement["events"]))) for action in cluster.rescales] == [("policy", 8)]
+    set_backlog(cluster, "job", 18, utilization=0.7)
+    cluster.run_cycles(1)
+    receive_nodes(cluster, STARTUP_S)
+    assert [(action.cause, len(set(action.placement["events"]))) for action in cluster.rescales] == [("policy", 18)]
 
 
 def test_survivors_are_levelled_as_soon_as_the_job_runs_again():
