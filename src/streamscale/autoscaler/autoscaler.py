@@ -220,9 +220,7 @@ class JobAutoscaler:
             return 0.0
         ratio = min(
             forecast_drain_ratio(config, self._estimate, headroom, lag_s),
-            get_max_drain_ratio(
-                config, self._estimate, headroom, lag_s, load_slots, self._risk.freshness.mean_load.value
-            ),
+            get_max_drain_ratio(config, self._estimate, lag_s, load_slots, self._risk.freshness.mean_load),
         )
         # The steady reservation of a scale-up includes the rest of a rise.
         steady_slots = {

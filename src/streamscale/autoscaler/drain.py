@@ -10,7 +10,7 @@ from streamscale.autoscaler.config import STEADY_LAG_S, JobConfig
 from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.freshness_history import FreshnessHistory
-from streamscale.autoscaler.holds import compute_budget_s
+from streamscale.autoscaler.holds import RunningMean, compute_budget_s
 from streamscale.autoscaler.loads import GroupLoads, compute_loads
 from streamscale.autoscaler.samples import Observation
 from streamscale.autoscaler.timing import MIN_MEASURED_S
@@ -20,8 +20,7 @@ DRAIN_FACTOR = 10.0
 # One that has to wait for nodes lasts this multiple of a rescale or of the slack, if that is less.
 DRAIN_RESCALE_RATIO = 3.0
 # For that, a group gets at most this multiple of its steady size, or of two subtasks. Load above the job's mean can end
-# before its nodes have started, so it gets up to 1 less, but at least this multiple of the load itself.
-# A backfill gets more: see get_max_drain_ratio.
+# before its nodes have started, so its multiple is lower by 1. A backfill gets more: see get_max_drain_ratio.
 MAX_DRAIN_RATIO = 3.0
 # It costs 45% more than the optimum. In return, a job must be six lead times behind to exceed MAX_DRAIN_RATIO.
 BACKFILL_SHARE = 0.4
@@ -63,7 +62,7 @@ def plan_drain(
         name: max(load - loads[name], 0.0) * planned_s
         for name, load in compute_loads(config.graph, replace(estimate, fetch_waits={}), rates).items()
     }
-    ratio = get_max_drain_ratio(config, estimate, headroom, lag_s, sum(loads.values()), history.mean_load.value)
+    ratio = get_max_drain_ratio(config, estimate, lag_s, sum(loads.values()), history.mean_load)
     for name, capacity in capacities.items():
         max_load = min(capacity.get_max_load(), ratio * max(loads[name] / headroom.target_utilization, 2))
         spare_load = max_load / max(max_load * capacity.estimate.hot_share, 1.0) - loads[name]
@@ -80,18 +79,19 @@ def plan_drain(
 
 
 def get_max_drain_ratio(
-    config: JobConfig, estimate: Estimate, headroom: Headroom, lag_s: float, load: float, mean_load: float
+    config: JobConfig, estimate: Estimate, lag_s: float, load: float, mean_load: RunningMean
 ) -> float:
     """Return the largest multiple of its steady size that a job gets for a backlog of lag_s.
 
     A multiple of r idles for about r lead times, and leaves the job late for lag_s / r. The sum of their prices is
     lowest at a square root, of which a backfill gets BACKFILL_SHARE.
     """
-    mean_share = min(mean_load / max(load, 1.0), 1.0)
+    # A new job's first traffic counts as a spike, so its mean may rest on the idle samples before it.
+    is_known = mean_load.duration_s >= config.timing.smoothing_s
+    mean_share = min((mean_load.value if is_known else load) / max(load, 1.0), 1.0)
     idle_s = max(estimate.get_lead_s(config) + config.slack_s, config.timing.smoothing_s)
     backfill_ratio = BACKFILL_SHARE * math.sqrt(compute_budget_s(lag_s) * mean_share / idle_s)
-    min_ratio = MAX_DRAIN_RATIO * headroom.target_utilization / headroom.saturation
-    return max(MAX_DRAIN_RATIO - 1 + mean_share, min_ratio, backfill_ratio)
+    return max(MAX_DRAIN_RATIO - 1 + mean_share, backfill_ratio)
 
 
 def forecast_drain_ratio(config: JobConfig, estimate: Estimate, headroom: Headroom, lag_s: float) -> float:
