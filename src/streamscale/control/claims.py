@@ -124,10 +124,7 @@ def _forecast_drain_slots(cycle: Cycle, names: Collection[str], remaining_fracti
     """
     jobs = [cycle.jobs[name] for name in sorted(names)]
     jobs = [job for job in jobs if _can_use_slots(job) and job.autoscaler.can_forecast_backlog()]
-    backlogs_s = {
-        job: job.autoscaler.forecast_backlog_s(remaining_fraction * _sum_ready_slots(cycle, job.view.name))
-        for job in jobs
-    }
+    backlogs_s = {job: _forecast_backlog_s(cycle, job, remaining_fraction) for job in jobs}
     if not (total_s := sum(backlogs_s.values())):
         return {job.view.name: 0.0 for job in jobs}
     startup_s, supply_s = cycle.settings.node_startup_s, 0.0
@@ -141,6 +138,12 @@ def _forecast_drain_slots(cycle: Cycle, names: Collection[str], remaining_fracti
         job.view.name: job.autoscaler.count_drain_slots(each_s if job.autoscaler.is_stalled() else share * each_s)
         for job, each_s in backlogs_s.items()
     }
+
+
+def _forecast_backlog_s(cycle: Cycle, job: ManagedJob, remaining_fraction: float) -> float:
+    """Only a job that cannot catch up on its ready slots allows for further losses."""
+    forecast_s, slots = job.autoscaler.forecast_backlog_s, _sum_ready_slots(cycle, job.view.name)
+    return forecast_s(slots) and forecast_s(remaining_fraction * slots)
 
 
 def _sum_ready_slots(cycle: Cycle, name: str) -> float:
