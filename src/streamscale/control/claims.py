@@ -13,6 +13,7 @@ from streamscale.control.node_requests import RequestLimiter
 from streamscale.graph.transfer import MAX_BUSY_FRACTION
 
 MIN_CLAIM_S = 2.0  # about two evaluations of a job
+_MAX_RISE_RATIO = 1.5  # of the load that the policy sizes for during a rise, to the current one
 
 
 @dataclass(slots=True)
@@ -83,8 +84,10 @@ class Claims:
                 claim.requested_slots = max(claim.requested_slots, required_slots)
                 missing_slots = required_slots - held_slots
                 usable_slots = _count_usable_slots(job, job.decision) - held_slots
-            if _can_use_slots(job):  # The forecast is noisy, and falls as its nodes get closer. It cancels none.
-                usable_slots = max(usable_slots, min(claim.requested_slots - held_slots, starting_slots))
+            if job.decision and _can_use_slots(job):
+                # The forecast is noisy, and falls as its nodes get closer. Only a fall of the load cancels them.
+                kept_slots = min(claim.requested_slots, _MAX_RISE_RATIO * _count_usable_slots(job, job.decision))
+                usable_slots = max(usable_slots, min(kept_slots - held_slots, starting_slots))
             self.missing_slots += max(0.0, missing_slots)
             self.usable_slots += max(
                 0.0, missing_slots, usable_slots, 0.0 if name in cycle.pending else claim.awaited_slots
