@@ -36,3 +36,8 @@ Flink on RocksDB and 30,000 on its heap. That miss led to the last row.
 
 That script also lost the CPU time of a worker that had exited and was not yet reaped, and once reported 238,000. It now waits for that, keeps the node, and lets the engines take turns. Two runs between those
 corrections, which also counted the node's start, gave ratios of 2.0 and 2.2 for the sliding window, and 2.5 and 3.3 for the join. `docs/results.md` has the current figures. They were not repeated on an idle machine.
+
+## A key that exceeds memory
+
+A trial on real processes stored 400 MB under one key, on slots of 300 MB, and then sent a record that matched all of it. The output was right, but the worker reached 481 MB: all pairs were
+collected before the first `result`. Beyond 8 MB of pairs, `result` now runs at once, and only its value is kept. The same trial, through a rescale, a crash and a rollback of the state, then took 153 MB.

@@ -1,9 +1,7 @@
 """Columnar record batches, as user functions and connectors see them."""
 
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextvars import ContextVar
-from itertools import repeat
 from typing import Any, cast
 
 import numpy as np
@@ -127,11 +125,6 @@ class Batch:
             for record, value in zip(records, values, strict=True):
                 record[name] = value
         return records
-
-    def consume_records(self) -> Iterator[Any]:
-        """Remove all columns. Unless another batch has them, each record is freed once the caller has dropped it."""
-        records, self.lazy_columns = deque(self.to_records()), {}
-        return map(deque.popleft, repeat(records, len(records)))
 
     def take(self, selection: ArrayLike) -> "Batch":
         """Return the records at the given indexes, or those where a boolean mask is true."""

@@ -77,8 +77,7 @@ class KeyCalls:
         copies: list[Any] = []
         due_s = step.progress_due_s
         previous_index = -1  # The clock is read after each call, and so not for its first output.
-        # Each output then reuses the memory of an input, which is in the CPU cache.
-        for index, record, context, time_ms in zip(count(), batch.consume_records(), contexts, batch.times_ms.tolist()):
+        for index, record, context, time_ms in zip(count(), batch.to_records(), contexts, batch.times_ms.tolist()):
             context.time_ms = time_ms
             try:
                 if (emitted := function(record, context)) is not None:
