@@ -47,7 +47,7 @@ decodes only those, for 0.4 µs. Two other designs were rejected before they wer
 - Reading an epoch in several small ranges does not work for a merge, which most jobs have.
 
 **Unread fields** are proven from bytecode: every use of the parameter must be a constant subscript, `get` or `in`. Anything else, including unknown bytecode, gets whole records. msgspec skips a value faster than it
-builds one, but then validates neither UTF-8 nor the range of a number. The first is checked for the slice; the second is now documented. It also silently omits a field whose name has an escape or is not ASCII, so such names get whole records.
+builds one, but then validates neither UTF-8 nor the range of a number. The first is checked for the slice; the second is now documented. It also silently omits a field whose name is not ASCII, so such names get whole records.
 
 **The omitted copy.** `experiments/flat_record_copy.patch` had replaced pickle by another copy, and lost. Now nothing is copied if reference counts show that only the batch refers to each mutable object, and
 pickle would reproduce all types. That needs no trust in sources or key functions, and a record that fails at parallelism 2 still fails at 1. It applies only to a stage with one subtask, as most jobs have.

@@ -10,6 +10,8 @@ import psutil
 import pytest
 from confluent_kafka import KafkaError, Producer
 
+from streamscale import Job
+from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT
 from streamscale.connectors import KafkaSource
 from streamscale.connectors.kafka import monitor as kafka_monitor
 from streamscale.redaction import mark_private
@@ -70,6 +72,23 @@ def test_offset_query_is_retried_after_a_leader_election(broker, code):
     broker.call_mock("push_request_errors", LIST_OFFSETS_API_KEY, ctypes.c_size_t(2), code, code)
     expected, job = produce_indexes(broker, range(3)), start_job(broker, ["events-0"], {0: 0})
     assert wait_until(job.read_records) == expected
+
+
+@pytest.mark.parametrize("options", [{}, {"use_message_time": True}])
+def test_messages_are_decoded_just_before_their_first_function(broker, start_workers, options):
+    def build_job():
+        job = Job("job")
+        source = KafkaSource(broker.servers, "events", consumer_group="", **options)
+        assert source.can_defer_decoding()
+        job.source("events", source).map("sizes", lambda event: event["size"]).sink("output")
+        return job
+
+    broker.produce_values(1, [b'{"size": 1, "unread": []}', b'{"size": ', b'{"size": 3}'], b"ada")
+    harness = start_workers(build_job, parallelism=1)
+    wait_until(lambda: harness.checkpoint() or len(harness.output["output"]["ada"]) == 2)
+    assert harness.output["output"] == {"ada": [1, 3]}
+    (letter,) = harness.output[DEAD_LETTER_OUTPUT]["events"]
+    assert (letter["partition"], letter["offset"], letter["record"]) == ("events-1", 1, '{"size": ')
 
 
 def test_partition_without_a_leader_is_reported_and_delays_no_other(broker, monkeypatch):

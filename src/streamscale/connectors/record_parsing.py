@@ -29,7 +29,6 @@ TIME_FORMATS = ("iso", *_UNITS_PER_SECOND)
 # What a function raises for a value that it cannot handle. Any other exception, such as an OSError, fails the attempt.
 RECORD_ERRORS = (ValueError, TypeError, LookupError, AttributeError, ArithmeticError, EOFError, RecursionError)
 _DEPTH_REASON = f"the record is nested more than {MAX_NESTING_DEPTH} levels deep"
-_PLAIN_NAME_PATTERN = re.compile(r"[\w $./:@-]+", re.ASCII)
 _STRING_PATTERN = re.compile(rb'"(?:[^"\\]++|\\.)*+"')
 
 TimeFormat = Literal["iso", "s", "ms", "us", "ns"]
@@ -127,7 +126,7 @@ def _decode_or_explain(decode: Callable[[bytes], Any], content: bytes) -> Any:
 
 @cache
 def _build_fields_decoder(names: frozenset[str]) -> Callable[[bytes], Any]:
-    if not all(map(_PLAIN_NAME_PATTERN.fullmatch, names)):  # msgspec would not find the field.
+    if not all(map(str.isascii, names)):  # msgspec 0.23 would omit such a field of a TypedDict.
         return _decode_object
     define_dictionary: Any = TypedDict
     return msgspec.json.Decoder(define_dictionary("Fields", dict.fromkeys(names, Any), total=False)).decode
