@@ -10,3 +10,9 @@
   `tests/engine/connectors/test_kafka.py`.
 - **Cost:** One Metadata request per poll, beside ListOffsets. A controller that does not reply delays a poll by 1 s
   every 10 s.
+
+## Again, after a slow reply
+
+The test failed once in seven runs on a busy machine. After a slow reply the ID was not queried for ten times as long, and a poll in that time read the new topic from the old offset.
+Such a poll now makes the next fetch start one message early and compare it, which needs only the leader. A partition without such a message queries the ID regardless.
+Withholding the end offsets until a reply would also cover a timeout of that query, but one unresponsive broker would then delay every partition.

@@ -1,5 +1,6 @@
 """The Kafka source against a real broker."""
 
+import math
 import pickle
 import random
 from datetime import UTC, datetime
@@ -197,10 +198,17 @@ def test_recreated_topic_is_an_error_or_is_read_from_its_start(topic):
 
 
 @pytest.mark.parametrize(("old_count", "new_count"), [(20, 5), (0, 5), (3, 20)])
-def test_topic_that_is_recreated_between_two_refreshes_is_read_once(topic, monkeypatch, old_count, new_count):
+@pytest.mark.parametrize("follows_slow_reply", [False, True])
+def test_topic_that_is_recreated_between_two_refreshes_is_read_once(
+    topic, monkeypatch, old_count, new_count, follows_slow_reply
+):
     monkeypatch.setattr(kafka_monitor, "REFRESH_INTERVAL_S", 1e9)
+    if not old_count:
+        monkeypatch.setattr(kafka_monitor, "_REPLY_TIMEOUT_S", 60)  # Only the topic's ID can tell.
     topic.append_indexes(range(old_count))
     read_indexes(job := topic.start_job(skip_deleted=True), old_count)
+    if follows_slow_reply:
+        job.readers[0]._source._monitor._topic_id_due_s = math.inf
     topic.recreate()
     topic.append_indexes(expected := range(100, 100 + new_count))
     assert read_indexes(job, new_count) == [*expected]

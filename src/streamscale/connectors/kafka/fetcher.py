@@ -111,6 +111,9 @@ class TopicFetcher:
     def get_read_offsets(self) -> dict[int, int]:
         return {number: buffer.read_offset for number, buffer in self._buffers.items()}
 
+    def has_read_message(self, number: int) -> bool:
+        return number in self._buffers and bool(self._buffers[number].returned or self._buffers[number].history)
+
     def verify_positions(self, numbers: Iterable[int]) -> None:
         """Make the next fetch of the partitions check that the last message that was read is unchanged."""
         self._set_assigned(dict.fromkeys(self._buffers.keys() & numbers, False))

@@ -74,6 +74,10 @@ class TopicMonitor:
             self._adopt_metadata(self._query_metadata())
         return self._metadata.topic_id
 
+    def verify_topic_id(self) -> None:
+        """Unlike poll_end_offsets, wait for a reply even after slow ones, but at most for _REPLY_TIMEOUT_S."""
+        self._verify_topic_id(self._request_description())
+
     def request_listing(self) -> bool:
         """Return False until finish_listing has seen the previous reply. poll_end_offsets shares the request."""
         if self._listing or time.monotonic() < self._description_due_s:
@@ -106,10 +110,11 @@ class TopicMonitor:
 
     def poll_end_offsets(
         self, numbers: Collection[int], max_age_s: float, read_offsets: Mapping[int, int] = {}
-    ) -> None:
+    ) -> list[int]:
         """Update end_offsets, unavailable and transactions. A new transaction is noticed within about max_age_s.
 
         The topic's ID is verified unless the end offsets equal read_offsets, so that nothing will be read.
+        Return the partitions with unread input if the replies are too slow for that.
         """
         available = [number for number in numbers if number not in self.unavailable]
         sampled, time_s = (
@@ -129,9 +134,11 @@ class TopicMonitor:
         for number in numbers:
             self._handle_end_offset(number, requests.get(number) or self._retries[number])
         # A request for offsets has only the topic's name, so a new topic of that name would answer it too.
-        self._had_unread_input = any(self.end_offsets.get(number) != read_offsets.get(number) for number in numbers)
-        if self._had_unread_input and (description := description or self._request_topic_id()):
-            self._verify_topic_id(description)
+        unread = [number for number in numbers if self.end_offsets.get(number) != read_offsets.get(number)]
+        self._had_unread_input, is_slow = bool(unread), time.monotonic() < self._topic_id_due_s
+        if unread and (description := description or self._request_topic_id()):
+            is_slow = not self._verify_topic_id(description)
+        return unread if is_slow else []
 
     def discard_listing(self) -> None:
         self._listing = self._listed_at_s = None
@@ -163,16 +170,18 @@ class TopicMonitor:
             return self._listing
         return self._request_description() if time.monotonic() >= self._description_due_s else None
 
-    def _verify_topic_id(self, description: Future[Any]) -> None:
+    def _verify_topic_id(self, description: Future[Any]) -> bool:
+        """Return whether description has a result."""
         start_s = time.monotonic()
         is_done = wait([description], _REPLY_TIMEOUT_S).done
         self._topic_id_due_s = start_s + (time.monotonic() - start_s) / _MAX_TOPIC_ID_WAIT_FRACTION
         if not is_done or description.exception():
-            return
+            return False
         if self._matches_metadata(description):
             self._refresh_at_s = start_s + REFRESH_INTERVAL_S
         elif _get_topic_id(description) not in ("", self._metadata.topic_id):
             self.refresh_topic_id()
+        return True
 
     def _matches_metadata(self, description: Future[Any]) -> bool:
         """Return False also while a partition is unavailable, because only a full query renews the client's cache."""

@@ -223,7 +223,8 @@ class KafkaSource(JsonSource):
         if numbers := self._select_current_partitions(partitions):
             self._mirror.send_offsets()
             read_offsets = self._fetcher.get_read_offsets()
-            self._monitor.poll_end_offsets(numbers.values(), self.idle_timeout_s / 2, read_offsets)
+            if unverified := self._monitor.poll_end_offsets(numbers.values(), self.idle_timeout_s / 2, read_offsets):
+                self._verify_topic(unverified, read_offsets)
             numbers = self._select_current_partitions(partitions)  # The poll can find a new topic ID.
         for name in self._deferred_starts.keys() & numbers:
             if numbers[name] not in self._monitor.unavailable:
@@ -286,6 +287,15 @@ class KafkaSource(JsonSource):
         if committed := {number: offsets[name] for number, name in self._owned.items() if name in names}:
             self._mirror.update_offsets(committed)
             self._mirror.send_offsets(self.is_bounded and self._end.get_final_offsets().items() <= offsets.items())
+
+    def _verify_topic(self, numbers: list[int], read_offsets: Mapping[int, int]) -> None:
+        """The topic's ID is slow to query, so the leaders must show that the last messages that were read remain."""
+        numbers = [number for number in numbers if number not in self._monitor.unavailable]
+        self._fetcher.verify_positions(numbers)
+        if any(self._monitor.end_offsets[number] < read_offsets.get(number, 0) for number in numbers):
+            self._monitor.refresh_topic_id()
+        elif not all(map(self._fetcher.has_read_message, numbers)):
+            self._monitor.verify_topic_id()
 
     def _limit_end_offsets(self, offsets: dict[str, int], polled_at_ms: int) -> None:
         for number, name in self._owned.items():
