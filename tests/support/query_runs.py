@@ -46,10 +46,11 @@ def run_with_faults(cluster, directory, query_input, queries):
         path = DIRECTORY / f"{query_input.job}.py"
         submit_file(client, path, parameters | {"bounded": bounded}, name, settings=JobSettings(paused=True))
 
-    def is_mostly_read(topics):
+    def is_mostly_read(topics, has_killed):
         """The last records can wait 10 s at a jump in time."""
         status, location = client.get_job(name).status, client.get_output_location(name)
-        assert status.state != "failing", status.reason
+        # Each kill of kill_workers can end another attempt, and the fourth makes the job back off.
+        assert status.state != "failing" or (has_killed and "killed by signal 9" in status.reason), status.reason
         offsets = defaultdict(dict)
         for commit in CommitReader(open_store(location.store_url), location.shard, name).read_commits():
             for cut in commit.checkpoint.cuts if commit.checkpoint else ():
@@ -70,7 +71,7 @@ def run_with_faults(cluster, directory, query_input, queries):
         elif index == 2:
             kill_workers(cluster)
         if index < 3:
-            wait_until(partial(is_mostly_read, topics), TIMEOUT_S, f"{name} to read its input", interval_s=0.2)
+            wait_until(partial(is_mostly_read, topics, index == 2), TIMEOUT_S, f"{name} to read input", interval_s=0.2)
     submit_job("yes")
     wait_until_finished(client, name)
     assert client.get_job(name).status.dead_letter_count == 0
