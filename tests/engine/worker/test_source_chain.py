@@ -2,6 +2,7 @@
 
 import json
 import random
+import time
 
 import pytest
 
@@ -98,13 +99,17 @@ def test_chain_equals_a_plain_read(start_workers, tmp_path, add_operators, seed,
 
 def test_each_operator_keeps_its_own_metrics(start_workers, tmp_path):
     write_input(directory := tmp_path / "input", 0)
+
+    def add_operators(stream):
+        return add_failing_functions(stream.filter("slow", lambda event: event["ts"] != 99 or not time.sleep(0.05)))
+
     counts = []
     for source_type in (PlainSource, JsonLinesSource):
-        harness = start_workers(define_job(source_type, directory, add_failing_functions), parallelism=1)
+        harness = start_workers(define_job(source_type, directory, add_operators), parallelism=1)
         harness.start_epoch(record_limit=1)  # The time of the first epoch is not measured.
         harness.checkpoint()
         metrics = harness.wait_for_metrics()
-        assert not [name for name, each in metrics.items() if not each.busy_s]
+        assert metrics["slow"].busy_s + metrics["slow"].core_wait_s >= 0.1
         counts.append(
             {name: (each.records_in, each.records_out, each.dead_letter_count) for name, each in metrics.items()}
         )
