@@ -41,4 +41,20 @@ The jobs are the fluid and per-record models of the tests. Figures are simulated
 
 The cases show what a detector gains where it should, not what its false findings cost elsewhere. One is known: after a lost node, overcommitted workers look like
 saturation below full busy time, which raises a job's load by up to a third for about 20 s.
-The step detector of costs, and the growth of state, have no ablation.
+It is now ruled out after a lost node, and on a [wide job's slow nodes](straggler-nodes.md).
+
+## Twelve further seeds
+
+Seeds 200 to 211 gave the same signs for lateness, and these figures for the new or doubtful cases:
+
+| Detector | Subtask seconds, with / without | Seconds late | Rescales |
+| --- | --- | --- | --- |
+| Steps of a cost | 27,500 / 31,100 | 97 / 169 | 3.8 / 5.9 |
+| Growth of state; late means a full disk | 22,900 / 20,700 | 256 / 1,308 | 5.8 / 5.1 |
+| Producer stalls, two | 17,000 / 22,500 | 84 / 74 | 2.7 / 4.2 |
+| Producer stalls, one | 12,800 / 13,500 | 49 / 34 | 2.2 / 2.1 |
+| Cache warm-up | 790 / 1,920 | 56 / 7 | 2.7 / 3.2 |
+| Steep rise, nodes are ready | 34,200 / 32,500 | 0 / 0 | 6.9 / 9.0 |
+
+None was deleted, since each gains in some column. Three are marginal: the stall filter pays only for repeated stalls, which is the opposite of the reason given above.
+The warm-up about breaks even, and the steep rise buys two rescales with 5% of capacity.

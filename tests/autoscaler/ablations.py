@@ -49,11 +49,11 @@ def create_job(generator, **fields):
     return FluidJob(seed=generator.getrandbits(32), **fields)
 
 
-def run_producer_stalls(generator):
+def run_producer_stalls(generator, period_s=400):
     job, stall_s, flush_s = create_job(generator).run_for(150), generator.randint(5, 45), generator.randint(3, 15)
 
     def get_rate(time_s):
-        phase_s = time_s % 400 - 200
+        phase_s = time_s % period_s - 200
         return 10_000 * (1 if not 0 <= phase_s < stall_s + flush_s else (1 + stall_s / flush_s) * (phase_s >= stall_s))
 
     job.rates = {"events": get_rate}
@@ -165,6 +165,32 @@ def run_few_keys(generator):
     return run_job(RecordJob(100, lambda _: cost_s, key_count=key_count, seed=generator.getrandbits(32)), 300)
 
 
+def run_cost_step(generator):
+    """The cost rises at once, and returns later."""
+    job, ratio = create_job(generator, step_s=2).run_for(150), generator.uniform(1.5, 4)
+
+    def set_cost():
+        job.costs_s["sessions"] = 700e-6 * (ratio if 200 <= job.time_s < 600 else 1)
+
+    return run_job(job, 1500, set_cost)
+
+
+def run_growing_state(generator):
+    """Nodes take startup_s to start, and the job is late while a disk is full."""
+    startup_s, disk_bytes, bytes_per_s = generator.choice([60, 150, 300]), 30e9, generator.uniform(10e6, 60e6)
+    environment = Environment(node_startup_s=startup_s, disk_per_node_bytes=disk_bytes)
+    job = create_job(generator, environment=environment, rates={"events": 100}, step_s=10)
+    job.parallelism, counts, full_s = dict.fromkeys(job.parallelism, 1), [], []
+
+    def grow_state():
+        job.gauges = {"sessions": {"state_bytes": int(bytes_per_s * job.time_s)}}
+        counts.append(job.parallelism["sessions"])
+        ready_count = counts[max(len(counts) - 1 - startup_s // job.step_s, 0)]
+        full_s.append(job.step_s * (bytes_per_s * job.time_s > disk_bytes * ready_count))
+
+    return run_job(job, 4000, grow_state)._replace(late_s=sum(full_s))
+
+
 class Ablation(NamedTuple):
     target: str  # below streamscale.autoscaler
     replacement: object  # which makes it detect nothing
@@ -177,6 +203,9 @@ def pass_sample(self, sample, *_):
 
 ABLATIONS = {
     "stalls": Ablation("stalls.StallFilter.filter_sample", pass_sample, run_producer_stalls),
+    "single-stall": Ablation(
+        "stalls.StallFilter.filter_sample", pass_sample, lambda each: run_producer_stalls(each, math.inf)
+    ),
     "batches": Ablation("batches.BatchFilter.filter_sample", pass_sample, run_batches),
     "single-backlogs": Ablation(
         "backlog_history.BacklogHistory.add_lag", lambda *_: backlog_history.BacklogHistory(), run_single_backlog
@@ -198,6 +227,10 @@ ABLATIONS = {
         "daily_pattern.DailyPattern.predict_weekly_peak", lambda *_: 0.0, lambda each: run_pattern(each, WEEK_S, 2)
     ),
     "steep-rise": Ablation("demand.STEEP_RISE", math.inf, run_steep_rise),
+    "cost-steps": Ablation("steps.StepDetector.has_step", False, run_cost_step),
+    "state-growth": Ablation(
+        "state_growth.StateGrowth.predict_bytes", lambda self, _: self.state_bytes, run_growing_state
+    ),
     "warm-up": Ablation("warm_up.WarmUp.compare_cost", lambda *_: warm_up.WarmUp(), run_caches),
     "cost-rise": Ablation("cost_rise.CostRise.is_in_progress", lambda *_: False, lambda each: run_caches(each, True)),
     "slow-calls": Ablation("costs.OperatorCost.get_tail_work_s", lambda *_: 0.0, run_slow_calls),
