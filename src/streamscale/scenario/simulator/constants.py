@@ -36,6 +36,8 @@ QUEUE_S_PER_STAGE = 0.1  # the epochs in flight hold this much work for each sta
 RESERVE_S = 0.3  # reservations at the agents
 WORKER_START_S = 0.06  # a node starts its new workers in turn
 DEPLOY_S_PER_WORKER = 0.0004  # the coordinator builds and sends an assignment
+INTERIM_SWITCH_S = 1.5  # from the start of a scale-up's workers to their first loans
+BORROWED_AHEAD_SHARE = 0.25  # of its key groups, that an added subtask processes before it has downloaded them
 SWITCH_PAUSE_S_PER_STAGE = 0.02
 MIN_RESCALE_COMMIT_S = 0.4  # from the switch to the first checkpoint of the new generation
 # Prefetch that has not caught up after this multiple of its first round switches with a longer pause.

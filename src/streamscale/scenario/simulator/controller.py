@@ -150,6 +150,9 @@ class Controller:
             metrics = None
             if job.is_running:
                 metrics = self._collector.get_metrics(index, (job.attempt, job.assignment.generation), now_s)
+                if job.rescale and now_s >= job.rescale.interim_s:
+                    # The model does not count the added subtasks, so only the arrivals and backlogs are right.
+                    metrics.operators = {key: each for key, each in metrics.operators.items() if each.partition_count}
                 operators = metrics.operators.values()
                 if self._measures_work or any(
                     each.large_key_group_count and each.subtask_count > 1 for each in operators

@@ -8,8 +8,9 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from streamscale.cluster.coordinator.rescaling.interim import plan_interim_assignment
 from streamscale.control.actions import PlacementAction
-from streamscale.graph.assignment import Assignment, Placement, Shares, Slot
+from streamscale.graph.assignment import Assignment, Placement, Shares, Slot, get_slot_shares
 from streamscale.graph.balancing import KeyGroupStats, build_assignment, build_recovery_assignment
 from streamscale.graph.fitting import DISK_FILL_LIMIT
 from streamscale.graph.transfer import MAX_PEER_COPY_BYTES
@@ -44,6 +45,7 @@ class Rescale:
     assignment: Assignment
     loaded_bytes: dict[str, float]  # by node ID
     measurement: RescaleMeasurement
+    interim_s: float = math.inf  # from then on, its added subtasks carry load
 
 
 @dataclass(eq=False)
@@ -69,6 +71,16 @@ def _estimate_deploy_s(previous: Assignment, target: Assignment) -> float:
     slots = set(target.get_slots())
     start_counts = Counter(slot.node_id for slot in slots.difference(previous.get_slots()))
     return len(slots) * constants.DEPLOY_S_PER_WORKER + max(start_counts.values(), default=0) * constants.WORKER_START_S
+
+
+def _sum_added_share(previous: Assignment, target: Assignment, group: str) -> float:
+    """Return the share of the subtasks that target adds on workers of their own."""
+    shares, running_slots = (
+        get_slot_shares(target.placement[group], target.shares.get(group)),
+        set(previous.get_slots()),
+    )
+    added_fraction = 1 - len(set(previous.placement[group])) / len(shares)
+    return min(sum([share for slot, share in shares.items() if slot not in running_slots]), max(added_fraction, 0.0))
 
 
 class Coordinator:
@@ -134,6 +146,12 @@ class Coordinator:
         # A restart deletes the old copies before it loads the new ones.
         job.rescale = rescale = Rescale(assignment, {} if self._restarts_to_rescale else loaded_bytes, measurement)
         self.rescales_in_flight[name] = rescale
+        if not self._restarts_to_rescale and plan_interim_assignment(
+            job.assignment, assignment, self._sum_state_bytes(job)
+        ):
+            rescale.interim_s = ready_s - prefetch_s + constants.INTERIM_SWITCH_S
+            added_shares = [_sum_added_share(job.assignment, assignment, group) for group in job.spec.graph.groups]
+            self._dataflow.start_filling(job.index, rescale.interim_s, rescale.interim_s + prefetch_s, added_shares)
 
         def switch_owners() -> None:
             if job.rescale is rescale:

@@ -30,6 +30,14 @@ class _TransferLoad(NamedTuple):
     busy_fractions: Floats  # by worker of one job
 
 
+class _Filling(NamedTuple):
+    """The subtasks of a scale-up borrow their key groups while they download them."""
+
+    start_s: float
+    end_s: float
+    added_shares: Floats  # by forward group of all jobs
+
+
 class Dataflow:
     """Like the engine, it admits input end to end: a job advances at the pace of its tightest limit.
 
@@ -71,6 +79,7 @@ class Dataflow:
         self.ages_s = np.zeros(job_count)  # by job: the age of the oldest unread event
         self.latency = LatencyModel(table, topology, self.layout)
         self._transfers: dict[int, _TransferLoad] = {}  # by job index
+        self._fillings: dict[int, _Filling] = {}  # by job index
         self._retained = np.zeros(operator_count)  # input records whose keys are in state
         self._arrived = np.zeros((len(topology.sources), step_count + 1))  # cumulative, by source and step
         self._engine_costs_us = np.array([ENGINE_COSTS_US[spec.kind] for _, spec in topology.operators])
@@ -87,6 +96,13 @@ class Dataflow:
         self.layout.set_assignment(job_index, assignment, node_indexes)
         self.counters[:, self.topology.operator_slices[job_index]] = 0
         self._transfers.pop(job_index, None)
+        self._fillings.pop(job_index, None)
+
+    def start_filling(self, job_index: int, start_s: float, end_s: float, added_shares: list[float]) -> None:
+        """Relieve each of the job's forward groups of a growing part of its added_shares, until set_assignment."""
+        shares = np.zeros(len(self.topology.group_jobs))
+        shares[self.topology.group_jobs == job_index] = added_shares
+        self._fillings[job_index] = _Filling(start_s, end_s, shares)
 
     def continue_loans(self, job_index: int) -> None:
         if self._shifts:
@@ -153,6 +169,10 @@ class Dataflow:
             shares = self._shift_shares(self._shifts, shares)
         shares = shares * layout.subtask_slowdowns
         slowdowns = sum_by_index(layout.subtask_groups, shares, 0)[topology.operator_groups]
+        for start_s, end_s, added_shares in self._fillings.values():
+            if (progress := (step * step_s - start_s) / (end_s - start_s)) >= 0:
+                lent_shares = added_shares * min(constants.BORROWED_AHEAD_SHARE + progress, 1.0)
+                shares = shares * (1 - lent_shares[layout.subtask_groups])
         arrivals = workload.arrivals.get_values(step)
         self.queued += arrivals
         inputs, outputs = topology.propagate_records(self.queued, workload.selectivities.get_values(step))
