@@ -5,11 +5,18 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from streamscale.autoscaler.decision import Environment
+from streamscale.autoscaler.config import build_config
+from streamscale.autoscaler.decision import Environment, Headroom
+from streamscale.autoscaler.demand import forecast_demand
+from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.settings import JobSettings
+from streamscale.autoscaler.source_risk import SourceRisk
+from streamscale.autoscaler.sources import SourceEstimate
+from streamscale.autoscaler.trend import Trend
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
-from tests.autoscaler.fluid_job import FluidJob
+from tests.autoscaler.fluid_job import PIPELINE, FluidJob
 from tests.autoscaler.record_job import RecordJob
 
 
@@ -315,3 +322,22 @@ def test_small_job_that_waits_for_a_core_gets_no_further_readers(core_wait_ratio
     ).run_for(60)
     assert bool(job.rescales) == is_scaled_up
     assert (job.decision.groups["events"].reserved_slots > 0.5) == is_scaled_up
+
+
+@pytest.mark.parametrize(("lag_s", "expected_rate"), [(1.0, 980), (2.0, 1000), (3.0, 1200)])
+def test_slope_within_its_noise_is_extrapolated_only_for_a_backlog_beyond_the_slack(lag_s, expected_rate):
+    config = build_config(PIPELINE, JobSettings(), Environment(node_startup_s=60))
+    source = SourceEstimate(Trend(1000.0, 10.0, 20.0, 12.0, 10.0), lag_s=lag_s)
+    demand = forecast_demand(config, Estimate({"events": source}), SourceRisk(), Headroom(), "events", 0.0)
+    assert demand.required == expected_rate
+
+
+@pytest.mark.parametrize("has_stragglers", [False, True])
+def test_stragglers_explain_a_backlog_of_unsaturated_groups(has_stragglers):
+    job = create_job(core_shares={"sessions": 0.6})
+    observe_metrics = job.autoscaler.observe_metrics
+    job.autoscaler.observe_metrics = lambda metrics, parallelism: observe_metrics(
+        replace(metrics, has_stragglers=has_stragglers), parallelism
+    )
+    job.is_applying = False
+    assert list_loads(job, 30)[-1] == pytest.approx(7 if has_stragglers else 7 / 0.6, rel=0.05)

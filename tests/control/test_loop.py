@@ -413,6 +413,19 @@ def test_ended_shortage_does_not_deny_a_backlog_its_subtasks():
     assert len(cluster.get_slots("lagging")) == 6
 
 
+def test_backfill_gets_its_subtasks_back_only_a_reversal_window_after_a_shortage():
+    cluster = start_cluster({"lagging": (2, 1.8), "large": (2, 1.8)}, max_nodes=4)
+    cluster.loop.jobs["lagging"].autoscaler.is_backfilling = lambda: True
+    for count in (20, 2):
+        cluster.set_decision("large", count, 0.9 * count)
+        cluster.run_cycles(120)
+    cluster.set_decision("lagging", 6, 6.0, steady_parallelism=2, drain_slots=4.2)
+    cluster.run_cycles(500)
+    assert len(cluster.get_slots("lagging")) == 2
+    cluster.run_cycles(150)
+    assert len(cluster.get_slots("lagging")) == 6
+
+
 def test_backlog_gets_the_free_slots_back_less_and_less_often_while_another_job_grows():
     cluster = start_cluster({"lagging": (22, 22.0), "fresh": (2, 1.8)}, max_nodes=12, min_nodes=12)
     cluster.set_decision("lagging", 22, 22.0, steady_parallelism=2, drain_slots=20.2)

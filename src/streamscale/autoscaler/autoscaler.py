@@ -32,7 +32,7 @@ from streamscale.autoscaler.saved_state import SavedState, decode_state
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.autoscaler.size import JobSize, size_job
 from streamscale.autoscaler.spares import uses_spare_slots
-from streamscale.autoscaler.utilization import choose_headroom, choose_widest_headroom
+from streamscale.autoscaler.utilization import choose_group_headroom, choose_headroom, choose_widest_headroom
 from streamscale.graph.spec import JobGraph
 
 
@@ -181,6 +181,10 @@ class JobAutoscaler:
         """Return whether the last reported freshness or backlog exceeds the freshness target."""
         return max(self._freshness_s, self._estimate.get_lag_s()) > self._config.settings.freshness_target_s
 
+    def is_backfilling(self) -> bool:
+        """Return whether the backlog is longer than the time within which the job should not change direction."""
+        return self._estimate.get_lag_s() > self._config.timing.reversal_window_s
+
     def awaits_measurement(self, parallelism: Parallelism) -> bool:
         """Return whether a job that has been measured still lacks the costs that a rescale from parallelism needs."""
         groups = self._estimate.groups
@@ -207,9 +211,12 @@ class JobAutoscaler:
         load_slots, lag_s = sum([group.load_slots for group in groups]), self._estimate.get_lag_s()
         if self.is_stalled():
             lag_s = max(lag_s, self._freshness_s)
-        if lag_s <= config.slack_s or not load_slots:
-            return 0.0
         missing_slots = load_slots - slots * self._headroom.saturation
+        if variation := self._observation.speed_variation:
+            # Slow periods limit each group below its slots, which the lag shows only after much of a start-up.
+            missing_slots = max(missing_slots, load_slots * self._estimate_shortfall(variation))
+        if not load_slots or (lag_s <= config.slack_s and not (variation and missing_slots > 0)):
+            return 0.0
         return max(lag_s * load_slots + missing_slots * self._estimate.get_lead_s(config), 0.0)
 
     def count_drain_slots(self, backlog_s: float) -> float:
@@ -265,6 +272,15 @@ class JobAutoscaler:
             estimate=self._estimate, damping=self._damping, risk=self._risk, job_version=self._job_version
         )
         return msgspec.json.encode(state)
+
+    def _estimate_shortfall(self, speed_variation: float) -> float:
+        """Return the fraction of the arrivals that the tightest group cannot process; negative if it could do more."""
+        fractions = [
+            count * choose_group_headroom(self._headroom, speed_variation, count).saturation / group.load_slots
+            for name, group in self._measured_groups.items()
+            if group.load_slots and (count := self._parallelism[name])
+        ]
+        return 1 - min(fractions, default=1.0)
 
     def _has_read_input(self, previous: JobMetrics, metrics: JobMetrics) -> bool:
         """The counters restart in each attempt and generation."""

@@ -125,9 +125,9 @@ def forecast_demand(
         "daily_pattern": retained_rate,
     }
     constraint = max(candidates, key=candidates.__getitem__)
-    # A backlog shows that a high estimate is not noise.
+    # A backlog shows that a high estimate is not noise. A slope's error is multiplied, so it needs a larger backlog.
     required_rate = max(
-        trend.predict_rate(lead_s, is_lower_bound=source.lag_s <= STEADY_LAG_S),
+        trend.predict_rate(lead_s, source.lag_s <= STEADY_LAG_S, source.lag_s <= config.slack_s),
         expected_rate,
         scheduled_rate * math.sqrt(band_ratio),
     )

@@ -12,6 +12,8 @@ from streamscale.autoscaler.holds import Incident, IncidentHistory, RunningMean
 from streamscale.autoscaler.metrics import JobMetrics
 from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.timing import MIN_MEASURED_S
+from streamscale.autoscaler.variation import compute_usable_fraction
+from streamscale.graph.transfer import MAX_BUSY_FRACTION
 
 # From the loss of a node to the first epoch of the next attempt, until that has been measured.
 DEFAULT_OUTAGE_S = 3.0
@@ -78,11 +80,12 @@ class FreshnessHistory(msgspec.Struct, frozen=True):
             stall = stall or Stall(now_s)
             # The busy fractions are smoothed, so a short stall does not show their maximum.
             is_settled = now_s - stall.start_time_s >= SETTLING_S
+            busy_fraction = _measure_busy_fraction(estimate, load, metrics.speed_variation)
             stall = Stall(
                 stall.start_time_s,
                 stall.late_s + late_s,
                 max(stall.peak_freshness_s, freshness_s),
-                max(stall.peak_busy_fraction, _measure_busy_fraction(estimate, load) * is_settled),
+                max(stall.peak_busy_fraction, busy_fraction * is_settled),
                 stall.has_rollback or has_rollback,
                 stall.has_spike or has_spike,
             )
@@ -132,8 +135,14 @@ def _append_measurement(measurements: Measurements, time_s: float, value: float)
     return (*measurements, (time_s, value))[-MEASUREMENT_COUNT:]
 
 
-def _measure_busy_fraction(estimate: Estimate, load: float) -> float:
-    """Return the mean busy fraction of the busiest group, or 0 if the subtasks are too many to saturate workers."""
+def _measure_busy_fraction(estimate: Estimate, load: float, speed_variation: float) -> float:
+    """Return the mean busy fraction of the busiest group, or 0 if the subtasks are too many to saturate workers.
+
+    It is that of steady machines, since each group's headroom accounts for speed_variation.
+    """
     groups = estimate.groups.values()
     is_loaded = load >= DEFAULT_TARGET_UTILIZATION * sum([group.parallelism for group in groups])
-    return max([group.skew.gauges.mean for group in groups]) if is_loaded else 0.0
+    fractions = [
+        each.skew.gauges.mean / compute_usable_fraction(speed_variation, each.parallelism or 1) for each in groups
+    ]
+    return min(max(fractions), MAX_BUSY_FRACTION if speed_variation else 1.0) if is_loaded else 0.0

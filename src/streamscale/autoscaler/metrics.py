@@ -66,8 +66,9 @@ class JobMetrics(msgspec.Struct):
     freshness_s: float = 0.0  # the highest since the previous sample; 0 if only the backlogs are known
     # By forward group: converts its busy time since the previous sample to its load on nodes of normal speed.
     load_factors: dict[str, float] = {}
-    speed_variation: float = 0.0  # the root mean square by which the nodes fall short of their lasting speeds
-    has_stragglers: bool = False  # the job is wide, and each stage waits for the pauses of a few slow nodes
+    speed_variation: float = 0.0  # the root mean square by which the nodes fall short of their recent speeds
+    # The job waits for workers that the gauges do not show: on a wide job's slow nodes, or with a lost node's subtasks.
+    has_stragglers: bool = False
 
 
 def merge_operator_metrics(total: OperatorMetrics, part: OperatorMetrics, extra_age_s: float = 0.0) -> None:

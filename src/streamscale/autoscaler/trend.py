@@ -33,12 +33,13 @@ class Trend(msgspec.Struct, frozen=True):
     sample_count: int = 0
     samples: tuple[Sample, ...] = ()  # newest first; older ones are merged
 
-    def predict_rate(self, horizon_s: float, is_lower_bound: bool = False) -> float:
-        """Extrapolate a rise for at most twice as long as it has lasted, and by at most half the rate."""
-        slope = max(self.slope - self.slope_margin * is_lower_bound, 0.0)
-        return (
-            self.rate - self.margin * is_lower_bound + min(slope * min(horizon_s, 2 * self.duration_s), self.rate / 2)
-        )
+    def predict_rate(self, horizon_s: float, lowers_rate: bool = False, lowers_slope: bool = False) -> float:
+        """Extrapolate a rise for at most twice as long as it has lasted, and by at most half the rate.
+
+        lowers_rate and lowers_slope select the lower end of that confidence interval.
+        """
+        slope = max(self.slope - self.slope_margin * lowers_slope, 0.0)
+        return self.rate - self.margin * lowers_rate + min(slope * min(horizon_s, 2 * self.duration_s), self.rate / 2)
 
     def get_unexplained_peak(self, max_age_s: float) -> float:
         """Return the highest rate within max_age_s that precedes the line, or 0."""

@@ -4,8 +4,8 @@ import math
 
 # In multiples of JobMetrics.speed_variation: the loss until shifts have followed a change, and, over the square root
 # of the group's subtasks, the loss while several of its nodes are slow together.
-SHIFT_DELAY_LOSS = 1.3
-SLOW_PERIOD_LOSS = 2.0
+SHIFT_DELAY_LOSS = 1.7
+SLOW_PERIOD_LOSS = 2.6
 MIN_USABLE_FRACTION = 0.5
 
 

@@ -95,7 +95,9 @@ class ControlLoop:
 
     def get_node_speed(self, node_id: str) -> float:
         """Return the speed at which the node is planned, or that of a straggler, relative to the median node."""
-        return self._ledger.straggler_speeds.get(node_id) or self._ledger.speeds.get(node_id, 1.0)
+        if speed := self._ledger.straggler_speeds.get(node_id):
+            return math.floor(10 * speed) / 10 or 0.05  # It fluctuates, and each change is logged.
+        return self._ledger.speeds.get(node_id, 1.0)
 
     def get_node_footprints(self, node_id: str) -> dict[str, Footprint]:
         """Return what each job reserves on the node. During a cycle this includes pending moves."""
@@ -219,6 +221,7 @@ class ControlLoop:
         speeds = self.node_speeds.get_current_speeds(node_ids)
         metrics = job.work.normalize_metrics(metrics, job.current, speeds, self.node_speeds.speeds)
         variation, has_stragglers = self.node_speeds.variation, self._stragglers.add_sample(job, metrics, now_s)
+        has_stragglers |= job.is_overcommitted and job.has_lost_node
         return msgspec.structs.replace(metrics, speed_variation=variation, has_stragglers=has_stragglers)
 
     def _get_workers_per_slot(self, node_id: str) -> float:
@@ -319,13 +322,15 @@ class ControlLoop:
         jobs = [job for job in jobs if not (self._overloads.must_shed_load(job) and job.is_scaling_down)]
         jobs = [job for job in jobs if job.view.name not in held_jobs and job.view.name not in cycle.accepted]
         refusals: dict[str, RefusalReason] = {}
+        recent_shortages = self._shortages.get_job_names(for_backfill=True)
 
         def resize_jobs(is_catching_up: bool) -> None:
             for job in jobs:
                 with isolate_errors(job.view.name, cycle.errors):
                     index = get_priority_index(job)
                     allow_catch_up = all(
-                        name == job.view.name or get_priority_index(self.jobs[name]) > index for name in shortages
+                        name == job.view.name or get_priority_index(self.jobs[name]) > index
+                        for name in (recent_shortages if job.autoscaler.is_backfilling() else shortages)
                     )
                     is_for_backlog = is_only_catching_up(job, self._overloads.has_overloaded_worker(job))
                     is_selected = (allow_catch_up and is_for_backlog) == is_catching_up

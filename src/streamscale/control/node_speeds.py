@@ -3,18 +3,23 @@
 import math
 import statistics
 from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
 
 import msgspec
 
 from streamscale.autoscaler.holds import RunningMean
 from streamscale.autoscaler.samples import MIN_INTERVAL_S
-from streamscale.control.speed_estimate import MEMORY_S, SpeedEstimate
+from streamscale.control.speed_estimate import MEMORY_S, SpeedEstimate, compute_shortfall
 from streamscale.control.work_comparison import NodeObservation
 from streamscale.scheduler.ledger import MIN_USABLE_SPEED, SLOW_NODE_SPEED
 
 # The deepest common slow periods are this many times the variation: they are rare, and it is a root mean square.
 _SLOW_PERIOD_DEPTH = 6.0
 _VARIATION_SAMPLE_COUNT = 600
+# Shifts follow a speed that lasts this many samples at almost no loss, so only departures from its mean are variation.
+_RECENT_SAMPLE_COUNT = 30
+_INITIAL_RECENT_SPEED = RunningMean(1.0, 3)  # the first samples count as departures from the median node
+_MIN_VARIATION = 0.005
 _MIN_COMMON_RATIO = 0.45  # shifts and headroom cannot bridge a deeper one
 
 
@@ -25,14 +30,32 @@ class SavedSpeeds(msgspec.Struct, frozen=True):
     lowest_speeds: dict[str, tuple[float, float]]
 
 
+class _Fluctuation(NamedTuple):
+    """Means over one node's samples."""
+
+    recent_speed: RunningMean = _INITIAL_RECENT_SPEED
+    variance: RunningMean = RunningMean()  # of its shortfalls from recent_speed
+    lasting_variance: RunningMean = RunningMean()
+
+    def add_sample(self, sample: float, lasting_speed: float) -> "_Fluctuation":
+        recent, lasting = (
+            compute_shortfall(sample, speed) for speed in (min(self.recent_speed.value, lasting_speed), lasting_speed)
+        )
+        return _Fluctuation(
+            self.recent_speed.add_value(sample, 1, _RECENT_SAMPLE_COUNT),
+            self.variance.add_value(recent**2, 1, _VARIATION_SAMPLE_COUNT),
+            self.lasting_variance.add_value(lasting**2, 1, _VARIATION_SAMPLE_COUNT),
+        )
+
+
 class NodeSpeeds:
     """Speeds are relative to the median node in use, which has speed 1. The dictionaries are by node ID."""
 
     def __init__(self) -> None:
         self.speeds: dict[str, float] = {}  # the lasting ones, unless 1
-        # The root mean square by which nodes fall short of their lasting speeds. It is 0 on steady machines.
-        self.variation = 0.0
-        self._variances: dict[str, RunningMean] = {}  # over samples; it outlasts an estimate that is not observed
+        # The root mean squares by which nodes fall short of their recent and lasting speeds; 0 on steady machines.
+        self.variation = self._lasting_variation = 0.0
+        self._fluctuations: dict[str, _Fluctuation] = {}  # each outlasts an estimate that is not observed
         self._estimates: dict[str, SpeedEstimate] = {}
         self._observations: dict[str, dict[str, tuple[float, NodeObservation]]] = {}  # then by job, with the time
         self._lowest_speeds: dict[str, tuple[float, float]] = {}  # (speed, when it was last slow)
@@ -42,7 +65,7 @@ class NodeSpeeds:
     @property
     def common_ratio(self) -> float:
         """The fraction of their lasting speeds to which nodes commonly fall for a while."""
-        return max(_MIN_COMMON_RATIO, 1 - _SLOW_PERIOD_DEPTH * self.variation)
+        return max(_MIN_COMMON_RATIO, 1 - _SLOW_PERIOD_DEPTH * self._lasting_variation)
 
     def export_speeds(self) -> SavedSpeeds:
         return SavedSpeeds(dict(self.speeds), dict(self._lowest_speeds))
@@ -74,7 +97,7 @@ class NodeSpeeds:
 
         On steady machines there is none. Nor is it one that is unusable, or has held a job back despite its shifts.
         """
-        speeds = self.get_planning_speeds() if self.variation else {}
+        speeds = self.get_planning_speeds() if self._lasting_variation else {}
         step_ids = {key for key in self.speeds if self._estimates[key].has_step}
         return {key for key, speed in speeds.items() if speed >= MIN_USABLE_SPEED} - step_ids
 
@@ -103,11 +126,9 @@ class NodeSpeeds:
         }
 
     def _update_variation(self, node_ids: Collection[str]) -> None:
-        """The worst node is left out: one that fails says nothing about the others."""
-        self._variances = {key: each for key, each in self._variances.items() if key in node_ids}
-        # Each node counts once, although those that a transfer leaves out have more samples.
-        variances = sorted([each.value for each in self._variances.values()])[:-1]
-        self.variation = round(math.sqrt(sum(variances) / max(len(variances), 1)), 2)
+        self._fluctuations = {key: each for key, each in self._fluctuations.items() if key in node_ids}
+        self.variation = _pool_variances([each.variance.value for each in self._fluctuations.values()])
+        self._lasting_variation = _pool_variances([each.lasting_variance.value for each in self._fluctuations.values()])
 
     def _add_sample(self, node_id: str, observations: list[NodeObservation], now_s: float) -> None:
         core_share = self._core_shares[node_id] = min([each.core_share for each in observations])
@@ -115,12 +136,18 @@ class NodeSpeeds:
         estimate = self._estimates[node_id]
         estimate.add_sample(sample, any(each.holds_job_back for each in observations), now_s, self.common_ratio)
         if not any(each.is_transferring for each in observations):
-            shortfall, variance = max(0.0, 1 - estimate.current_speed / estimate.speed), self._variances.get(node_id)
-            self._variances[node_id] = (variance or RunningMean()).add_value(shortfall**2, 1, _VARIATION_SAMPLE_COUNT)
+            fluctuation = self._fluctuations.get(node_id) or _Fluctuation()
+            self._fluctuations[node_id] = fluctuation.add_sample(sample, estimate.speed)
         if estimate.speed != 1:
             self.speeds[node_id] = estimate.speed
         else:
             self.speeds.pop(node_id, None)
+
+
+def _pool_variances(variances: list[float]) -> float:
+    """Each node counts once, however many samples it has. The worst is left out: one that fails says nothing."""
+    variation = math.sqrt(sum(sorted(variances)[:-1]) / max(len(variances) - 1, 1))
+    return round(variation, 3) if variation >= _MIN_VARIATION else 0.0
 
 
 def _pool_observations(observations: list[NodeObservation], direct_speed: float) -> float:

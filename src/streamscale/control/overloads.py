@@ -30,7 +30,9 @@ class OverloadObserver:
         may_be_overloaded = self._ledger.speeds or not job.fits_one_slot
         if may_be_overloaded and job.view.placement and (job.is_measured or job.view.initial_demand):
             peak_load = compute_unrelieved_peak_load(self._ledger, job.current, job.demand, job.saturation_limit)
-            if peak_load > job.overload_limit:
+            # A move ends the loans that relieve uneven workers, and loads them, so it needs a saturated one.
+            is_shifted = self._ledger.fluctuating_node_ids and not (job.fits_one_slot or job.has_lost_node)
+            if peak_load > (job.saturation_limit if is_shifted else job.overload_limit):
                 self._peak_loads[job.view.name] = peak_load
 
     def remove_job(self, name: str) -> None:

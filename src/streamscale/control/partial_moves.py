@@ -3,10 +3,11 @@
 import math
 
 from streamscale.control.job import ManagedJob
-from streamscale.scheduler.demand import JobDemand
+from streamscale.scheduler.demand import JobDemand, get_total_slots
 
 # A part that raises the job's capacity by this fraction is applied at once.
 SUFFICIENT_GAIN = 0.1
+_MAX_CHEAP_MOVE_S = 5.0
 # A group that cannot use more subtasks does not limit the gain: the others may serve other sources.
 _LIMITED_CONSTRAINTS = ("hot_key", "partition_backlog", "external_limit", "max_parallelism", "partition_count")
 
@@ -26,4 +27,8 @@ def is_worth_moving(job: ManagedJob, demand: JobDemand, now_s: float, horizon_s:
     before = max(loads[name] / current[name] for name in names)
     gain = before / max(loads[name] / demand[name].parallelism for name in names) - 1
     waited_s = min(now_s - max(job.moved_at_s, job.autoscaler.scale_up_since_s), horizon_s)
-    return gain >= SUFFICIENT_GAIN or (gain > 0 and gain * waited_s >= job.autoscaler.get_rescale_duration_s())
+    duration_s = job.autoscaler.get_rescale_duration_s()
+    # Without more slots, the gain rests on the groups' relative costs, which a cold start distorts for a while.
+    adds_slots = get_total_slots(demand) >= (1 + SUFFICIENT_GAIN) * get_total_slots(job.demand)
+    is_sufficient = gain >= SUFFICIENT_GAIN and (adds_slots or duration_s <= _MAX_CHEAP_MOVE_S)
+    return is_sufficient or (gain > 0 and gain * waited_s >= duration_s)

@@ -19,7 +19,7 @@ from streamscale.scheduler.steps import MAX_STEP_S, divide_long_steps, plan_step
 LIFETIME_RANGE_S = (30.0, 1800.0)
 # A scale-up by this factor is applied even if it exceeds Move.max_duration_s: the job needs the nodes that are ready.
 MIN_LARGE_GROWTH = 1.1
-_MAX_UNDIVIDED_SCALE_UP_S = 60.0
+_MAX_UNDIVIDED_SCALE_UP_S = 90.0
 
 
 def reconcile_moves(
@@ -109,10 +109,11 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     is_blocked = not job.can_rescale(cycle.now_s, is_drain) or (job.lacks_metrics and not is_required)
     steps, must_wait = [best.weighted], (is_blocked and move.cause != "start") or not cycle.is_ready(best.weighted)
     is_urgent = job.is_urgent if move.cause == "policy" else unchanged.peak_load > job.saturation_limit
-    if current.placement and not (must_wait or job.view.restarts_to_rescale):
+    may_divide = current.placement and not (must_wait or job.view.restarts_to_rescale)
+    if may_divide and not _is_filled_by_loans(cycle, move, objective, best.weighted):
         # Each step of a scale-up delays the policy's next decision.
         is_long = move.cause != "policy" or objective.estimate_move_s(current, best.weighted) > MAX_STEP_S
-        if is_urgent and is_long and not _is_filled_by_loans(move, objective, best.weighted):
+        if is_urgent and is_long:
             steps = plan_steps(objective, current, best.weighted, job.view.graph.key_group_count, move.max_duration_s)
         # The load can rise further during a long scale-up, so the policy must be able to enlarge it.
         is_scale_up = move.cause == "policy" and job.needs_growth and not is_urgent
@@ -134,14 +135,21 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
     return horizon_s * (current_price - price) - objective.price_move(duration_s)
 
 
-def _is_filled_by_loans(move: Move, objective: Objective, target: WeightedPlacement) -> bool:
-    """Return whether added subtasks carry load while their state loads, and the policy can wait for the end."""
+def _is_filled_by_loans(cycle: Cycle, move: Move, objective: Objective, target: WeightedPlacement) -> bool:
+    """Return whether added subtasks carry load while their state loads, and the policy can wait for the end.
+
+    It can if a small move uses nearly every node that the cluster may have, since no large one could follow.
+    """
     added_counts = {name: move.demand[name].parallelism - count for name, count in move.job.parallelism.items()}
+    is_large = sum(added_counts.values()) >= (MIN_LARGE_GROWTH - 1) * sum(move.job.parallelism.values())
     return (
-        move.max_duration_s == math.inf
+        (is_large or move.max_duration_s == math.inf)
         and min(added_counts.values()) >= 0
         and any(count and move.demand[name].subtask_bytes >= MIN_INTERIM_BYTES for name, count in added_counts.items())
-        and objective._replace(is_late=False).estimate_move_s(move.job.current, target) < _MAX_UNDIVIDED_SCALE_UP_S
+        and (
+            (not is_large and len(target.layout.node_ids) * MIN_LARGE_GROWTH > cycle.settings.max_nodes)
+            or objective._replace(is_late=False).estimate_move_s(move.job.current, target) < _MAX_UNDIVIDED_SCALE_UP_S
+        )
     )
 
 

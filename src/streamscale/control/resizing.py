@@ -162,6 +162,8 @@ def _delays_larger_move(cycle: Cycle, job: ManagedJob) -> bool:
     held_slots, slots = get_total_slots(job.demand), get_total_slots(move.demand)
     if _is_large_growth(move):
         return False
+    if len(steps) > 1 and not job.autoscaler.is_late():
+        return True  # Until its last step, a busy worker runs an added subtask beside its own, and would saturate.
     objective = job.build_objective(move.demand, cycle.ledger.speeds)
     duration_s = sum(itertools.starmap(objective.estimate_move_s, itertools.pairwise([job.current, *steps])))
     return bool(job.later_steps) or is_waiting_better(cycle.list_awaited_slots(job), slots - held_slots, duration_s)

@@ -21,14 +21,17 @@ class Shortages:
 
     def __init__(self) -> None:
         self._times_s: dict[str, float] = {}  # by job: when it was last underprovisioned
+        self._recent_times_s: dict[str, float] = {}  # the same, for a whole reversal window
         # Of the series of shortages that are less than a reversal window apart.
         self._first_time_s = self._last_time_s = -math.inf
 
-    def get_job_names(self) -> set[str]:
-        return set(self._times_s)
+    def get_job_names(self, for_backfill: bool = False) -> set[str]:
+        """A backfill loses little by waiting for a reversal window, and would otherwise follow each shortage."""
+        return set(self._recent_times_s if for_backfill else self._times_s)
 
     def remove_job(self, name: str) -> None:
         self._times_s.pop(name, None)
+        self._recent_times_s.pop(name, None)
 
     def add_cycle(self, cycle: Cycle, resizing_jobs: Sequence[ManagedJob]) -> None:
         """Call it after all moves of cycle have been planned."""
@@ -36,6 +39,8 @@ class Shortages:
         if cycle.underprovisioned_jobs:
             self._first_time_s = self._first_time_s if 0 <= now_s - self._last_time_s < window_s else now_s
             self._last_time_s = now_s
+        recent_times_s = self._recent_times_s | dict.fromkeys(cycle.underprovisioned_jobs, now_s)
+        self._recent_times_s = {name: time_s for name, time_s in recent_times_s.items() if now_s - time_s < window_s}
         times_s = self._times_s | dict.fromkeys(cycle.underprovisioned_jobs, now_s)
         max_age_s = min(max(self._last_time_s - self._first_time_s, _MIN_HOLD_S), window_s) if times_s else 0.0
         if times_s and _has_unused_capacity(cycle, resizing_jobs):

@@ -74,5 +74,10 @@ class SpeedEstimate:
                 self._speed_before_step = 0.0
 
 
+def compute_shortfall(sample: float, speed: float) -> float:
+    """Return the fraction by which sample falls short of speed, or 0 if it may be a measurement error."""
+    return 1 - sample / speed if math.log(speed / sample) > _FLUCTUATION else 0.0
+
+
 def _round_speed(speed: float) -> float:
     return float(f"{speed:.3g}") if abs(math.log(speed)) > _RESOLUTION else 1.0

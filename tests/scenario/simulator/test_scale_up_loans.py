@@ -11,7 +11,7 @@ from tests.support.scenarios import build_event, build_operator, create_scenario
 @pytest.mark.parametrize("has_loans", [True, False])
 def test_backlog_falls_before_the_switch_only_with_loans(tmp_path, monkeypatch, has_loans):
     if not has_loans:
-        monkeypatch.setattr(coordinator, "plan_interim_assignment", lambda *_: None)
+        monkeypatch.setattr(coordinator, "MIN_INTERIM_BYTES", np.inf)
     sessions = build_operator("sessions", "keyed", "events:hash", cost_us=6000, state_bytes_per_key=50_000)
     scenario = create_scenario(
         tmp_path,

@@ -8,12 +8,11 @@ from functools import partial
 import msgspec
 import numpy as np
 
-from streamscale.cluster.coordinator.rescaling.interim import plan_interim_assignment
 from streamscale.control.actions import PlacementAction
 from streamscale.graph.assignment import Assignment, Placement, Shares, Slot, get_slot_shares
 from streamscale.graph.balancing import KeyGroupStats, build_assignment, build_recovery_assignment
 from streamscale.graph.fitting import DISK_FILL_LIMIT
-from streamscale.graph.transfer import MAX_PEER_COPY_BYTES
+from streamscale.graph.transfer import MAX_PEER_COPY_BYTES, MIN_INTERIM_BYTES
 from streamscale.scenario.curve import Floats
 from streamscale.scenario.demand import KEY_OVERHEAD_BYTES
 from streamscale.scenario.format import ScenarioTable
@@ -146,11 +145,10 @@ class Coordinator:
         # A restart deletes the old copies before it loads the new ones.
         job.rescale = rescale = Rescale(assignment, {} if self._restarts_to_rescale else loaded_bytes, measurement)
         self.rescales_in_flight[name] = rescale
-        if not self._restarts_to_rescale and plan_interim_assignment(
-            job.assignment, assignment, self._sum_state_bytes(job)
-        ):
+        added_shares = [_sum_added_share(job.assignment, assignment, group) for group in job.spec.graph.groups]
+        is_growing = all(len(action.placement[key]) >= len(slots) for key, slots in job.assignment.placement.items())
+        if is_growing and any(added_shares) and max(rescale.loaded_bytes.values(), default=0) >= MIN_INTERIM_BYTES:
             rescale.interim_s = ready_s - prefetch_s + constants.INTERIM_SWITCH_S
-            added_shares = [_sum_added_share(job.assignment, assignment, group) for group in job.spec.graph.groups]
             self._dataflow.start_filling(job.index, rescale.interim_s, rescale.interim_s + prefetch_s, added_shares)
 
         def switch_owners() -> None:
