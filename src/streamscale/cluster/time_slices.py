@@ -6,6 +6,8 @@ from collections.abc import AsyncIterator, Iterable
 from typing import TypeVar
 
 TIME_SLICE_S = 0.01
+# Paced items come in batches of this duration. One at a time, each would start with cold processor caches.
+BATCH_INTERVAL_S = 0.2
 
 Item = TypeVar("Item")
 
@@ -16,7 +18,7 @@ async def iterate_in_time_slices(items: Iterable[Item], interval_s: float = 0.0)
     for index, item in enumerate(items):
         now_s = time.monotonic()
         ahead_s = started_s + index * interval_s - now_s
-        if max(ahead_s, now_s - resumed_s) > TIME_SLICE_S:
-            await asyncio.sleep(ahead_s)
+        if ahead_s > BATCH_INTERVAL_S or now_s - resumed_s > TIME_SLICE_S:
+            await asyncio.sleep(ahead_s if ahead_s > BATCH_INTERVAL_S else 0)
             resumed_s = time.monotonic()
         yield item

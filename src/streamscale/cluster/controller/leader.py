@@ -60,7 +60,7 @@ MAX_HISTORY_WRITES_PER_S = 100
 MAX_PERIODIC_WRITES_PER_S = 10
 MAX_SMALL_JOB_WRITES_PER_S = 1  # besides those, for jobs without parallel subtasks, whose state matters least
 PERIODIC_WRITE_INTERVAL_S = 10.0
-STATIC_ESTIMATES_PER_S = 100.0
+STATIC_ESTIMATES_PER_S = 25.0  # after the first pass; each covers a whole day, so it changes slowly
 SAMPLED_JOBS_PER_S = 4000.0  # for the fleet's timeline
 EXPIRY_INTERVAL_S = 5.0
 MANUAL_RESCALE_TIMEOUT_S = 60.0  # plus three node start-ups
@@ -178,10 +178,10 @@ class Leader:
 
     async def _update_saving(self) -> None:
         records = self.archive.records
-        while True:
+        for pass_index in itertools.count():
             allocations, meter = list(records[FLEET_NAME].deleted_allocations), UsageMeter()
             jobs = [(job, records[name].timeline) for name, job in self.table.jobs.items() if name in records]
-            async for job, timeline in iterate_in_time_slices(jobs, 1 / STATIC_ESTIMATES_PER_S):
+            async for job, timeline in iterate_in_time_slices(jobs, 1 / STATIC_ESTIMATES_PER_S if pass_index else 0):
                 allocations.append(self._estimate_allocation(job, timeline))
                 if self.teams.records:
                     meter.add_job(self.teams.find_owner(job.name), timeline, allocations[-1], time.time())
