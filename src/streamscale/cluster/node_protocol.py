@@ -63,7 +63,7 @@ class SetWorkers(JobCommand):
     # Answered by WorkersSet. With 0 there is no reply and no refusal, and no worker is started or
     # replaced: the command only stops unlisted workers and records the reservations of the others.
     request_id: int = 0
-    # True if the job cannot run without these workers, as in a recovery. They start at once, even on a crowded node.
+    # True if the job cannot run without these workers, as in a recovery. They do not wait for other jobs' epochs.
     is_required: bool = False
     outline: GraphOutline | None = None  # of the graph that was submitted with program
 

@@ -17,6 +17,7 @@ from streamscale.cluster.agent import bundler, oom_kills
 from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.release import cancel_release, request_release
 from streamscale.cluster.agent.service import run_agent
+from streamscale.cluster.agent.worker_process import WorkerProcess
 from streamscale.cluster.config import AgentConfig, ClusterAccess, NodeSize
 from streamscale.errors import InvalidInputError
 from streamscale.graph.assignment import Assignment
@@ -153,6 +154,22 @@ async def test_unused_reservation_does_not_keep_another_job_from_restarting(star
         await coordinator.set_workers("leaked-earlier", memory_bytes=1000 << 20)
         assert "memory_bytes" in (await coordinator.set_workers("moving", memory_bytes=64 << 20)).refusal
         assert not (await coordinator.set_workers("restarting", overcommit=True, memory_bytes=64 << 20)).refusal
+
+
+async def test_required_workers_of_a_crowded_node_start_one_at_a_time(start_agent, monkeypatch):
+    monkeypatch.setattr("streamscale.cluster.agent.node.CROWDED_WORKERS_PER_SLOT", 0)
+    monkeypatch.setattr("streamscale.cluster.agent.start_pacer.MAX_START_INTERVAL_S", 3600)
+    run_process, processes, starting_counts = WorkerProcess.run, [], []
+
+    async def count_and_run(process, *arguments):
+        processes.append(process)
+        starting_counts.append(sum(not each.start_finished.is_set() for each in processes))
+        return await run_process(process, *arguments)
+
+    monkeypatch.setattr(WorkerProcess, "run", count_and_run)
+    async with start_agent(size=NodeSize(slot_count=1)) as coordinator:
+        await asyncio.gather(*(coordinator.set_workers(name, overcommit=True) for name in "abc"))
+    assert starting_counts == [1, 1, 1]
 
 
 async def test_only_an_empty_node_is_released(start_agent):

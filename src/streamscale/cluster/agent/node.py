@@ -110,6 +110,8 @@ class Node:
         # One more than the cores, so that none idles between two epochs.
         self._epoch_queue = EpochQueue(capacity.slot_count + 1, launcher.is_budget_exhausted)
         self._start_pacer = StartPacer(self._epoch_queue.has_waiting_epochs, max(1, capacity.slot_count - 1))
+        # Required starts do not yield to epochs. All at once, they would leave the queued ones almost no CPU time.
+        self._required_start_pacer = StartPacer(lambda: False, capacity.slot_count)
         self._store_monitor = StoreMonitor(store)
 
     def list_workers(self) -> list[Worker]:
@@ -237,7 +239,8 @@ class Node:
         self._jobs[job.name] = job
         # A job that moves keeps running meanwhile, but one that recovers does not.
         is_crowded = len(self._jobs) > CROWDED_WORKERS_PER_SLOT * self._capacity.slot_count
-        self._tasks.create_task(self._run_worker(job, worker, is_crowded and not command.is_required))
+        pacer = self._required_start_pacer if command.is_required else self._start_pacer
+        self._tasks.create_task(self._run_worker(job, worker, pacer if is_crowded else None))
 
     def _remove_worker(self, job: _Job, worker: Worker) -> None:
         worker.process.kill("was stopped")
@@ -249,9 +252,9 @@ class Node:
         if not job.workers:
             del self._jobs[job.name]
 
-    async def _run_worker(self, job: _Job, worker: Worker, can_wait: bool) -> None:
-        if can_wait:
-            await self._start_pacer.wait_for_turn(worker.process.start_finished, lambda: worker.process.is_killed)
+    async def _run_worker(self, job: _Job, worker: Worker, pacer: StartPacer | None) -> None:
+        if pacer:
+            await pacer.wait_for_turn(worker.process.start_finished, lambda: worker.process.is_killed)
         worker_exit = await self._launcher.run_process(
             worker.process, job.name, worker.slot_index, worker.program, worker.outline
         )
