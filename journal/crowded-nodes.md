@@ -99,6 +99,8 @@ workers on a node with more than two per slot now counts 12% more. That should l
 
 ### What remains
 
+[The epoch queue](epoch-queue.md) continues from here.
+
 - The large jobs had 22 reversals, after forecasts such as 1.12 at a utilization of 0.67.
 - An agent starts moving workers one at a time, even when it is idle. The replacement of a slow node therefore aborted 176 moves after 30 s.
 - The controller used 0.6 to 0.95 cores, against a target of 0.5. About 60% of its profile is the evaluation of jobs.

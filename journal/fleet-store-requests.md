@@ -32,12 +32,36 @@ One node of two cores, which also ran the control plane, with 4 medium and 200 s
 that was saturated made 66). 4,000 jobs on many machines then made 58 a second at night and 180 at the peak, about 135 on average, which is **91%** of the cost of their 14.0 nodes.
 Their nodes were saturated, and the store's host lost half of its cores to steal time.
 
-## The target is out of this design's reach
+## One bundle per node and second
 
-16 nodes and 16 shards need at least 32 + 16 + 5 + 2 = 55 PUTs a second, or 33% (calculated). Two bundles alone are 19%. All of these would be needed:
+| Change | Effect (measured, one run each) |
+| --- | --- |
+| A node with 16 jobs stores up to 4 KiB of output per job in the log entry, which the format already allowed | Output bundles on a busy node: 2.1 a second, then none. Entries grow from 25 to 51 kB/s for 113 jobs, and history objects threefold |
+| An epoch that left the [queue](epoch-queue.md) too late for its tick's bundle joins the next tick's | State bundles on that node: 2.2 a second, then 1.15. The highest freshness rose from 4.0 to 4.3 s |
+| A shard takes 500 jobs instead of 250 | Half as many entries and heads (calculated). The run of 4,000 jobs already had 500 in each coordinator process |
+
+499 jobs on five nodes, without moves, then wrote 5.1 state bundles, 1.1 entries, 0.3 heads, 1.1 controller records and 0.4 other objects a second (measured). Over the whole of `1000-jobs`, with its submissions,
+faults and moves, the PUTs fell from 10,900, 10,400 and 11,700 to 8,900, 9,200 and 8,800.
+
+## The least that this design allows
+
+A small job's freshness is its period, plus the wait for its node's bundle, plus the wait for its shard's entry, plus two writes. With a period of 3 s and a target of 5 s, the bundle and the entry
+must each come once a second, in step. For 4,000 jobs on 15.4 nodes (calculated):
+
+| | PUTs a second | Of the nodes' cost |
+| --- | --- | --- |
+| State bundles | 15.4 | 9.5% |
+| Entries of 8 shards | 8 | 4.9% |
+| Heads | 2.7 | 1.7% |
+| The controller, folds and the collector | 2 | 1.2% |
+| **The floor** | **28** | **17%** |
+| The target | 24.3 | 15% |
+
+Large jobs add their own uploads, and nodes with mostly medium jobs an output bundle. Each move adds a few writes, and a day in 20 minutes has 72 times the moves per second of a real one.
+I expect 35 to 45 a second for that day, or 22 to 28%. That is not measured. These steps would reach the target:
 
 | Step | Saves, a second | Why it was not taken |
 | --- | --- | --- |
-| State and output in one bundle | 16 | The loss or expiry of an output object would then stop a job, and retained output would pin state |
-| One phase for all jobs of a shard, and an entry every 3 s | 11 | Medium and large jobs would be 4 s behind instead of 2, and have no time left for a sink or a failover |
-| 1,000 jobs in a shard | 8 | One coordinator process would need 0.65 cores for it, and a takeover four times as long |
+| 1,000 jobs in a shard | 5.3, which gives 14% | One coordinator process would take 0.5 s for each tick, of a small job's 0.8 s of slack, and a takeover twice as long |
+| One phase for all jobs of a shard, and an entry every 3 s | 5.3 | Medium and large jobs would be 4 s behind instead of 2, and have no time left for a sink or a failover |
+| Four nodes share a bundle | 11.5 | One slow node would delay the jobs of four, and slow nodes are the main cause of lateness |

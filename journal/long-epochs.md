@@ -42,6 +42,7 @@ three alternating runs, which differed by at most 14%. A cluster of 800 jobs ran
 | 250 | 16.5, 10.6 | **0.64**; 0.5 | 0.66, 0.66 | 0.86, 0.53 | 1.42, 0.97 |
 
 After later changes to the file source the ratios were 0.42 and 0.55 (12 jobs of each version at the same time on two cores, one run). The profile was still flat.
+With the [epoch queue](epoch-queue.md) they are 0.21, 0.44 and 0.53 (16 jobs of each, in the same way).
 
 Both misses have a cause. This job closes a window every 10 s, so it has 4.3 epochs where it had 10. And its records cost 23 µs each in
 both versions, which is a third of the old figure at 250 events/s. With the agent, the idle ratio is 0.27. Much of the agent's and the controller's
@@ -86,6 +87,10 @@ These were measured together, once, on five shared cores:
 run its successor then read a shard's log for each of thousands of open requests, all at once, and answered nothing for two minutes. It now reads one
 at a time, and skips those that a summary has resolved. In the second run all jobs started, but that took 352 s and **11 changes of leader**. Their steady
 state, and a controller at half speed, were not measured. When one of two coordinators took over 2,000 jobs, their commits paused for up to 12 s.
+
+With real workers, an evaluation took 0.96 ms, because the rotation woke for two or three jobs at a time and found its caches cold. In batches of 0.2 s it takes 0.74 ms. The static sizes for the saving took
+as much CPU time as all evaluations of 146 jobs, and are now estimated a quarter as often. That controller went from 0.147 to 0.094 cores (measured, one run each).
+Before those two changes, 4,000 stub jobs took 0.43 cores and 80 submissions a second, on two cores that ran the whole cluster.
 
 ## Parts of a day
 
