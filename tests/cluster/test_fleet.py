@@ -78,9 +78,16 @@ def test_idle_jobs_resume_through_a_new_file_a_crash_and_a_rescale(tmp_path):
         append_events(input_directory / "second.jsonl", [12, 21])
         wait_until(lambda: not is_polled(), description="an epoch")
         (agent,) = cluster.get_agents().values()
-        for fork_server in psutil.Process(agent.get_pid()).children():
-            for worker in fork_server.children()[::2]:
-                os.kill(worker.pid, signal.SIGKILL)
+        fork_servers = psutil.Process(agent.get_pid()).children()
+        killed_workers = [worker for fork_server in fork_servers for worker in fork_server.children()[::2]]
+        for worker in killed_workers:
+            os.kill(worker.pid, signal.SIGKILL)
+
+        def count_recovered_jobs():
+            return sum(any(entry.action == "recovery" for entry in client.get_history(name)) for name in names)
+
+        # A crash that the coordinator has yet to see would abort the rescale.
+        wait_until(lambda: count_recovered_jobs() >= len(killed_workers), description="the recoveries")
         rescale_and_wait(client, names[0], {"counts": 2})
         append_events(input_directory / "first.jsonl", [22, 31])
         append_events(input_directory / "second.jsonl", [32])
