@@ -162,3 +162,4 @@ What stands in the way, worst first:
 7. At the full size, is the rate limited by the window or by the shifts themselves, whose transfers and reads were 29% of the path? Four tenths of it, with the same load and state
    for each machine, alternate both settings, first at the input rate and then under a backlog.
 8. With [warm copies](warm-copies.md), do shifts raise the rate instead of lowering it, and what do their downloads cost the store? A quarter of the full size, with the default policy and a destroyed machine.
+9. With real CPU cost, a lender's and a borrower's downloads compete with their tasks. Does the tenth stay within 5 s with warm copies, and can its 13 store hosts serve them?
