@@ -96,3 +96,29 @@ No machine was last in over 15% of the stages. Borrowers downloaded about 400 MB
 - The policy ordered a scale-up at 3 s, on a full cluster. During its switch one VM lost 5 of its 6 cores, and the attempt failed. No commit came for 16 s.
 - The first shifts ordered 4.9 GB of copies at once, and one node received 150 MB/s. A node now has one download at a time.
 - During the last move, two nodes received up to 245 MB/s of prefetched state while they ran subtasks, and the job fell to 232,000 events/s for 16 s.
+
+A tenth with real CPU cost, the default policy and a stated utilization of 0.65, on 91 to 97 VMs of 4 cores. The hosts were fairly quiet: they took 0.11 cores on average, and up to 1.5.
+**It was always within 5 s, with a p99 of 3.7 s, through two migrations and a scale-up's loans, until a VM was destroyed at 126 s.** The output of all 25,485,074 events was right.
+
+| Phase | From 30 to 125 s | From 145 to 168 s, under a backlog |
+| --- | --- | --- |
+| Read and parse | 0.15 / 0.20 / 0.28 | 0.24 / 0.30 / 0.37 |
+| `deduplicate` | 0.39 / 0.43 / 0.52 | 0.52 / 0.62 / 0.78 |
+| `sessions` | 0.62 / 0.66 / 0.78 | 0.91 / 0.95 / 1.06 |
+| `enrich` | 0.88 / 0.91 / 0.97 | 1.18 / 1.20 / 1.31 |
+| A branch's first keyed stage | 1.10 / 1.14 / 1.18 | 1.61 / 2.02 / 2.23 |
+| Its fourth | 1.68 / 1.70 / 1.73 | 2.79 / 2.82 / 2.85 |
+| Uploaded, all branches | 1.46 / 1.79 / 1.92 | 2.10 / 2.74 / 2.89 |
+| **Committed**; the sum of the median tasks | **2.03**; 0.63 | **3.00**; 0.89 |
+| Sum of the long tails | 0.52 | 0.77 |
+| Workers' time in functions; in the engine; waiting | 63%; 7%; 30% | 72%; 6%; 22% |
+| Events/s; the limit of fully busy workers | 149,000; 213,000 | 163,000; 209,000 |
+
+No machine was last in over 5% of the stages before the loss. With 4 workers to a node the serving limit rarely applied: borrowers downloaded only 400 MB in the 65 s after the scale-up began.
+
+## What stands in the way
+
+1. **A loss during a scale-up.** The destroyed VM stopped commits for 8.8 s, and the job was still 14 s behind 45 s later. The 22 added subtasks owned nothing yet, so the rollback ended their loans,
+   and two of their nodes received 135 to 228 MB/s just then. They were still filling after 66 s, since a busy worker's download falls to 13 MB/s, and the largest have 2 GB.
+2. **The path at the full size.** Eight stages of 0.14 to 0.2 s, each with a tail of 0.15 to 0.2 s, are twice the target of 1.6 s before any queue. Shorter epochs cost more CPU on the VMs that pause.
+3. The full size has not run with these changes, and neither has a day.
