@@ -84,4 +84,12 @@ A keyed batch task of the largest job's shape took 4.4 ms, in one process with 3
 
 Nothing in the operators or the records is worth a change there. One buffer of rows per receiver, instead of one for each column, could save about 0.3 ms (estimated).
 
-The current figures are in `docs/results.md`.
+## Result
+
+**Twice 90de64f5 is met for dataclasses, and missed for an `int` and a `Struct`**, at about 1.5 and 1.7 times. `docs/results.md` has the figures. An earlier set of three alternating runs, before the last
+small changes, gave 1.1 to 1.8 (few keys), 1.0 to 2.5 (`int`), 1.6 to 2.5 (`Struct`) and 2.5 to 3.8 (dataclass); the host's speed changed between its runs.
+
+Bytewax stays ahead for a dictionary with 1,000 keys. It keeps objects between snapshots, and that run has only half a second of work, of which the control plane adds a quarter.
+
+A `MapState` of 100 entries had been compared only with Flink's figure from a slower machine. Side by side it equals Flink, instead of doubling it. About a quarter of its time copies, verifies and writes the key's whole
+page of 2 KB, and the rest is flat. Halving it needs both smaller writes and fewer Python calls per access.
