@@ -36,6 +36,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The lag of a cold start](cold-start.md)
 - [Downloads yield to commits](download-feedback.md)
 - [Added subtasks borrow the key groups that they will own](scale-up-loans.md)
+- [Rescales that are short, and do not slow the job](short-rescales.md)
 - [Dead state on a nearly full disk](disk-quota.md)
 - [An index of due windows and timers](due-index.md)
 - [Epoch admission as the only backpressure](epoch-admission.md)

@@ -67,4 +67,4 @@ A peer copy comes from the owner, and so lacks a borrower's changes. A borrower 
 
 - A rescale that also shrinks a forward group has no interim assignment, and neither has a subtask that replaces another.
 - The values of a slow lender should come from the store, or last.
-- Not run in the promise check, whose random shifts now include these loans.
+- [Short rescales](short-rescales.md) continues from here.

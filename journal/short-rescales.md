@@ -1,0 +1,64 @@
+# Rescales that are short, and do not slow the job
+
+Figures are measured, in one run each unless several are listed. "Half size" is `noisy-peak` with one of its four branches, which fits into 16 cores.
+
+## Where the time went
+
+The first large scale-up of `noisy-peak` took 30 to 54 s for 1.1 to 1.7 GB. One of 160 to 192 subtasks, traced on 16 cores:
+
+| Seconds after the nodes were ready | |
+| --- | --- |
+| 0.6 | The controller's request, and the coordinator's plan |
+| 1.4 | The workers have started |
+| 2.0 | Their connections are open. The switch to the [interim assignment](scale-up-loans.md) starts |
+| 5 | The added subtasks have 80% of their share |
+| 8 | They have downloaded nearly all of their state |
+| 8 to 49 | **The filling does not end.** Each shift returns or offers a few more key groups, which restarts its timeout of 3 s |
+| 54 | The rest is copied, and the final switch is committed |
+
+So the guess that the transfer was slow was wrong. But no other rescale could start meanwhile, and four more nodes stayed idle for 40 s.
+
+At the full size, a switch seemed to leave 317,000 events/s for 10 s. **That was wrong too.** During the prefetch before it, the job had committed 1.45 M events/s for 16 s.
+Two VMs then lost 3.5 of their 6 cores, and nearly every wait of over 0.9 s was a borrower's, for values from one of them. [Warm copies](warm-copies.md) address that.
+Process starts took 0.3 to 0.8 s, and no trace showed a drained pipeline. The 4 to 6 s of `reserve` and the 3 to 6 s of `switch` are each one latency of the pipeline, during which the job runs.
+
+Prefetches did slow their receivers. In a quarter of the full size, two VMs with 20 workers each received 250 MB/s. Their workers waited for a core 45% of the time instead of 4%,
+and the job fell from about 400,000 to 260,000 events/s for 20 s.
+
+## Changes
+
+| Problem | Change | Gain |
+| --- | --- | --- |
+| The filling did not end | It ends once each added subtask has had all that it can take, with at most 16 MiB left to download | Half size, 89 to 105 subtasks: 12 s instead of 38 s. A first version, which stopped lending until all downloads had ended, took 14 and 18 s, and left two subtasks at 40% of their share for 8 s |
+| An added subtask on a slow node got its whole share, and queued 1.4 s before its first sample counted | An unmeasured worker counts as twice as costly, and fills only to the level of other borrowers | Not measured alone. The second half arrives 1 to 2.3 s later |
+| Every added subtask began with the same, busiest lenders, so slow VMs sent 21 to 27 MB/s | Loans and downloads take turns among the lenders | Not measured alone |
+| Loans that the switch keeps could not move for 4 to 8 s, while one added subtask had a load of 1.3 | They may return. One shift lends them again, a checkpoint before the switch | Not measured alone |
+| One slow node sent the rest of the prefetch to the store, whose limit starts low | A slow node copies up to 64 MiB times its speed | Half size: 0.9 to 2.0 s instead of 1.4 to 6.6 s, for 70 to 240 MiB |
+| After a switch, the samples of the epochs still in flight were dropped, so deep stages had costs of one latency ago | They count | Not measured alone |
+| 28 stateless subtasks waited 45 s for the migrations of their rescale | The bytes that one node receives decide on an interim assignment | Tested only |
+| After a withdrawal, the next rescale chose other key groups than those downloaded | It plans from the loans | Tested only |
+| The first shifts of an attempt were skipped instead of deferred | A backlog defers them | Not measured alone |
+
+At half size with the default policy and all of these, and the shifts' own changes of that day, six rescales took 5 to 13 s, and the job was at most 5.3 s behind after its warm-up.
+
+## A prefetch in a late job
+
+A prefetch was allowed 2 s of its threads' CPU time at the records' expense. That time omits the kernel, the tunnel and the S3 client, so the allowance covered whole downloads.
+Idle time is no sufficient signal either: a worker whose function waits is often idle on a saturated node. `experiments/measure_contended_download.py` loads 800 MB on two cores, where a tunnel takes 10 ms per MB.
+
+EXPERIMENT
+
+The last pacing was [rejected earlier](download-feedback.md#the-receivers-cpu-time) for its duration. It now applies only while the job has used half of its freshness target.
+A worker that has had no idle time for 5 s is exempt, since it would be as late after a slower download.
+
+## Not built
+
+| Option | Reason |
+| --- | --- |
+| Start the prefetch before the size report, and before the last shift is committed | It saves one latency of a phase that costs no throughput, and weakens P5. Added subtasks do not wait for it |
+| Decide the switch for each group when its epoch arrives | The deferred shifts of the epochs in flight still end without a move, so a deep stage goes unbalanced for up to one latency. Estimated at 0.3 s of lag, or 1 s at the full size |
+| Make the holders the final owners, without a prefetch | A node that is slow for seconds would own too little for good |
+| An interim assignment for a rescale that shrinks a group, or for a migration | It would have a parallelism that nobody requested, which a failure makes lasting. A slow old owner would also serve all of its state |
+| Start at the read limit of the previous prefetch | That limit may never have been reached, and a store host may have become slow. The start from four reads costs up to 10 s |
+
+Open: a worker without records downloads at full speed beside busy ones, and the downloads of loans ignore waits for a core.
