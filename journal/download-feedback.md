@@ -63,3 +63,4 @@ at a utilization of 0.55 on two cores, with a tunnel's 10 ms per MB. The idle ti
 | One thread, as in a [scale-up's loans](scale-up-loans.md) | 13.5 s | 8 ms |
 
 Twice the spacing would slow `experiments/measure_prefetch_pacing.py`, which has no tunnel, from 18.7 to 30.7 s. Open: a worker without records downloads at full speed, also beside busy ones.
+[A late job](short-rescales.md#a-prefetch-in-a-late-job) now has stricter pacing.

@@ -46,9 +46,14 @@ At half size with the default policy and all of these, and the shifts' own chang
 A prefetch was allowed 2 s of its threads' CPU time at the records' expense. That time omits the kernel, the tunnel and the S3 client, so the allowance covered whole downloads.
 Idle time is no sufficient signal either: a worker whose function waits is often idle on a saturated node. `experiments/measure_contended_download.py` loads 800 MB on two cores, where a tunnel takes 10 ms per MB.
 
-EXPERIMENT
+| Pacing: duration; mean and longest delay of a task | 2 workers that compute | 7 workers that mostly wait |
+| --- | --- | --- |
+| Allowed lag, as before | 10.1 s; 1.74 and 2.91 s | 8.6 s; 0.39 and 0.98 s |
+| Idle time only, which those two VMs had | 14.3 s; 0.04 and 0.15 s | 9.2 s; 0.09 and 0.27 s |
+| Also a rate that falls while the wait for a core is over 12% | 46.3 s; 0.01 and 0.03 s | 13.9 s; 0.02 and 0.07 s |
+| **The same, over 12% plus 0.4 times the thread's CPU time** | 19.1 s; 0.03 and 0.09 s | 12.7 s; 0.03 and 0.07 s |
 
-The last pacing was [rejected earlier](download-feedback.md#the-receivers-cpu-time) for its duration. It now applies only while the job has used half of its freshness target.
+Such a rate was [rejected earlier](download-feedback.md#the-receivers-cpu-time) for its duration. It now applies only while the job has used half of its freshness target.
 A worker that has had no idle time for 5 s is exempt, since it would be as late after a slower download.
 
 ## Not built
@@ -61,4 +66,7 @@ A worker that has had no idle time for 5 s is exempt, since it would be as late 
 | An interim assignment for a rescale that shrinks a group, or for a migration | It would have a parallelism that nobody requested, which a failure makes lasting. A slow old owner would also serve all of its state |
 | Start at the read limit of the previous prefetch | That limit may never have been reached, and a store host may have become slow. The start from four reads costs up to 10 s |
 
-Open: a worker without records downloads at full speed beside busy ones, and the downloads of loans ignore waits for a core.
+## Open
+
+- A worker without records downloads at full speed beside busy ones, and the downloads of loans ignore waits for a core.
+- A tenth with real CPU cost stayed within 4.0 s through a scale-up, but its filling lasted over 66 s: subtasks with 2 GB downloaded at 13 MB/s once they were busy. A rollback meanwhile ends their loans.

@@ -69,7 +69,7 @@ def test_rate_follows_the_cores_that_the_compute_thread_leaves(monkeypatch):
     """Each MB/s makes the thread wait for a further 1% of its time."""
     clock = SimpleNamespace(time_s=0.0, wait_s=0.0)
     monkeypatch.setattr(core_pacer, "time", SimpleNamespace(monotonic=lambda: clock.time_s))
-    monkeypatch.setattr(core_pacer.CoreWaitClock, "read_wait_s", lambda _: clock.wait_s)
+    monkeypatch.setattr(core_pacer.CoreWaitClock, "read_wait_s", lambda *_: clock.wait_s)
     monkeypatch.setattr(core_pacer, "idle_signal", signal := IdleSignal())
     limit = CoreRateLimit()
 
@@ -89,6 +89,12 @@ def test_rate_follows_the_cores_that_the_compute_thread_leaves(monkeypatch):
         pass
     clock.time_s += 5
     assert limit.update_rate() == math.inf
+
+
+def test_wait_can_omit_a_part_of_the_cpu_time(tmp_path, monkeypatch):
+    (path := tmp_path / "schedstat").write_text("2000000000 3000000000 1\n")
+    monkeypatch.setattr(core_pacer, "Path", lambda _: path)
+    assert core_pacer.CoreWaitClock().read_wait_s(0.5) == pytest.approx(2.0)
 
 
 def test_download_is_not_paced_without_schedstat(tmp_path, monkeypatch):

@@ -16,8 +16,9 @@ _IGNORED_WAIT_FRACTION = 0.02
 _LAG_GROWTH_PERIOD_S = 10.0
 # A shift relieves a worker sooner, so one that has had no idle time for this long will not get any.
 _SATURATION_S = 5.0
-# The prefetch of a late job slows down while the compute thread waits for a core for more than this of its time.
-MAX_WAIT_FRACTION = 0.12
+# The prefetch of a late job slows down while the compute thread waits for a core for more than this of its time,
+# plus this multiple of its CPU time. Idle time already paces the downloads beside a thread that mostly computes.
+MAX_WAIT_FRACTION, _MAX_WAIT_PER_CPU_S = 0.12, 0.4
 # Bytes per second. The lowest is above the rate from which the coordinator computes the deadline of a round.
 MIN_RATE, _INITIAL_RATE, _MAX_RATE = 2.5e6, 10e6, 160e6
 _SAMPLE_INTERVAL_S, _DOUBLING_TIME_S, _DECREASE_FACTOR = 0.25, 1.5, 0.6
@@ -55,8 +56,10 @@ class CoreWaitClock:
     def __init__(self) -> None:
         self._path = Path(f"/proc/self/task/{threading.get_native_id()}/schedstat")
 
-    def read_wait_s(self) -> float:
-        return int(self._path.read_bytes().split()[1]) * 1e-9 if self._path.exists() else 0.0
+    def read_wait_s(self, excused_per_cpu_s: float = 0.0) -> float:
+        """The result omits excused_per_cpu_s for each second of the thread's CPU time."""
+        cpu_ns, wait_ns = map(int, self._path.read_bytes().split()[:2]) if self._path.exists() else (0, 0)
+        return (wait_ns - excused_per_cpu_s * cpu_ns) * 1e-9
 
 
 class CoreRateLimit:
@@ -67,12 +70,13 @@ class CoreRateLimit:
 
     def __init__(self) -> None:
         self._clock, self._rate = CoreWaitClock(), _INITIAL_RATE
-        self._sampled_at_s, self._wait_s = time.monotonic(), self._clock.read_wait_s()
+        self._sampled_at_s, self._wait_s = time.monotonic(), self._clock.read_wait_s(_MAX_WAIT_PER_CPU_S)
 
     def update_rate(self) -> float:
         """Return bytes per second. One thread at a time may call it."""
         if (elapsed_s := time.monotonic() - self._sampled_at_s) >= _SAMPLE_INTERVAL_S:
-            previous_s, self._wait_s, self._sampled_at_s = self._wait_s, self._clock.read_wait_s(), time.monotonic()
+            previous_s, self._wait_s = self._wait_s, self._clock.read_wait_s(_MAX_WAIT_PER_CPU_S)
+            self._sampled_at_s += elapsed_s
             is_contended = self._wait_s - previous_s > MAX_WAIT_FRACTION * elapsed_s
             factor = _DECREASE_FACTOR if is_contended else 2 ** min(1.0, elapsed_s / _DOUBLING_TIME_S)
             self._rate = min(_MAX_RATE, max(MIN_RATE, self._rate * factor))
