@@ -30,6 +30,10 @@ None has been measured alone on many machines.
 **The slow nodes' exclusion first did harm.** On 45 VMs a recovery read 34 GB for 11 GB, and its first full epoch took 16 s. Levelling limited such a node's worker to its own load, but compared that with
 the node's load too. Light workers of three nodes fell to the minimum share. A replay of the plan moved the same 23 GB, and none once the limit was a cap on the share.
 
+**A loss during a scale-up was slower still.** A later tenth, on 97 VMs, was always fresh until a VM was destroyed while 22 added subtasks owned nothing. Commits stopped for 8.8 s, and it fell 15 s behind.
+13,405 of 31,629 loans continued, but two added VMs received 135 to 228 MB/s. The balancer saw an empty subtask as the one that lacked most: in a replay of such a plan, one got 240 of 256 lost key groups.
+Empty subtasks now get none, which has not been measured on VMs. Their loans still end, so their lenders load the borrowers' segments.
+
 | Not built | Reason |
 | --- | --- |
 | Continue loans that moved after the checkpoint, or through an uncommitted switch | Both stores would need an undo log for their loans. A later loan is undone without a read, and only a later return loads segments |

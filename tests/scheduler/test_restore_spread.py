@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from streamscale.cluster.coordinator.recovery.slow_nodes import spare_slow_nodes
-from streamscale.graph.assignment import Slot
+from streamscale.graph.assignment import Assignment, Slot
 from streamscale.graph.balancing import (
     KeyGroupStats,
     build_assignment,
@@ -72,6 +72,21 @@ def test_nodes_that_only_shifts_relieve_keep_their_state_and_get_none(lost_count
     assert node_bytes.total() == lost_bytes
     assert node_bytes.keys().isdisjoint(NODE_IDS[:20])
     assert max(node_bytes.values()) < 3 * lost_bytes / NODE_COUNT
+
+
+@pytest.mark.parametrize(("lost_index", "expected_count"), [(3, 256), (16, 0)])
+def test_added_subtasks_that_own_nothing_get_no_lost_key_groups(lost_index, expected_count):
+    slots = PLACEMENT["g0"][:20]
+    interim = Assignment(1, {"g0": slots}, build_assignment(1, {"g0": slots[:16]}, 4096).owners)
+    nodes = {slot.node_id: NodeResources(1, 0.3, 2**34, 2**36) for slot in slots if slot != slots[lost_index]}
+    demand = {"g0": GroupDemand(20, 12.0, 4096 * KEY_GROUP_BYTES)}
+    target = place_lost_subtasks(WeightedPlacement(interim.placement), {slots[lost_index]}, demand, nodes)
+    sizes = np.full(4096, KEY_GROUP_BYTES)
+    stats = {"g0": KeyGroupStats(np.ones(4096), sizes, 1.15 * sizes.sum() / 19)}
+    assignment = build_recovery_assignment(2, target.placement, target.shares, interim, stats)
+    counts = np.bincount(assignment.get_owners("g0")[find_moved_key_groups(interim, assignment, "g0")], minlength=20)
+    assert counts.sum() == expected_count
+    assert counts.max() < 20 and not counts[16:].any()
 
 
 def test_full_disks_keep_their_state_and_get_none():

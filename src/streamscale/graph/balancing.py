@@ -128,8 +128,12 @@ def _assign_lost_key_groups(
 
     Return None if that misses the shares: a survivor's has fallen, or a lost key group is too large.
     """
-    slot_shares = get_slot_shares(subtask_slots, shares)
+    all_shares = get_slot_shares(subtask_slots, shares)
     held = get_slot_shares(previous.placement[group], previous.shares.get(group))
+    # The added subtasks of an interim assignment own nothing. Each would take a whole share through one link.
+    empty_slots = held.keys() - {previous.placement[group][each] for each in np.unique(previous.get_owners(group))}
+    if not (slot_shares := {slot: share for slot, share in all_shares.items() if slot not in empty_slots}):
+        return None
     slots, targets = {slot: index for index, slot in enumerate(slot_shares)}, np.array(list(slot_shares.values()))
     growths = 1 - np.array([held.get(slot, 0.0) for slot in slots]) / targets
     inherited, receivers = _get_slot_indexes(previous, group, slots), np.flatnonzero(growths > growths.max() / 4)
@@ -147,8 +151,10 @@ def _assign_lost_key_groups(
     owners[is_affected] = receivers[balancer.compute_owners(previous.get_owners(group)[is_affected], True)]
     max_load = max(loads.sum() / len(slots), _sum_with_offsets(inherited, loads, targets).max())
     is_balanced = _sum_with_offsets(owners, loads, targets).max() <= (1 + _MAX_RECOVERY_EXCESS) * max_load
-    if not is_balanced or _sum_with_offsets(owners, sizes, targets).max() > stats.max_subtask_bytes:
+    max_bytes = stats.max_subtask_bytes * len(all_shares) / len(slots)
+    if not is_balanced or _sum_with_offsets(owners, sizes, targets).max() > max_bytes:
         return None
+    slots |= {slot: index for index, slot in enumerate([each for each in all_shares if each not in slots], len(slots))}
     return _split_among_subtasks(owners, [slots[slot] for slot in subtask_slots]).tobytes()
 
 
