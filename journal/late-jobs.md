@@ -50,7 +50,7 @@ Two runs of each case, eight clusters at once on 32 cores.
 | A fivefold step, on 2 nodes | **87, 86** | 83.5 | 91 to 111 | Most nodes are requested after 11 s, once the rise has lasted, and the drain takes about 23 s. The target assumes 4 nodes, with which one run before these changes took 75 s |
 | Six losses, 25 s apart | **78, 109** | 68.5 | Over 133 | The first loss makes the job late: it is 3 to 4 s behind at rest, where the model has 2 s. Start-up and one move alone then take 68 s |
 
-In the run of 109 s, the job scaled down 12 s before the sixth loss, and had to scale up again. Not built: a job that has lost a node within the last start-up should not scale down.
+In the run of 109 s, the job scaled down 12 s before the sixth loss, and had to scale up again. Since then, a job that has lost nodes twice within a start-up does not scale down for another one. That is not measured on real processes.
 The six losses reach their target only if the first does not make the job late, which needs a spare node that a stated utilization of 0.9 does not pay for.
 
 ## What failed

@@ -110,6 +110,22 @@ def test_ready_nodes_are_kept_for_one_start_up_after_a_loss():
     assert (kept_count, len(cluster.nodes)) == (4, 2)
 
 
+@pytest.mark.parametrize(("loss_count", "expected_count"), [(1, 4), (2, 12)])
+def test_job_does_not_scale_down_during_a_wave_of_losses(loss_count, expected_count):
+    cluster = start_cluster({"job": (12, 6.0)})
+    for generation in range(5, 5 + loss_count):
+        slots = cluster.get_slots("job")
+        survivors = [slot for slot in slots if slot.node_id != slots[-1].node_id]
+        del cluster.nodes[slots[-1].node_id]
+        placement = {"events": (*survivors, *survivors)[:12]}
+        cluster.set_view(cluster.views["job"], placement=placement, shares={}, generation=generation)
+    cluster.set_decision("job", 4, 3.6)
+    cluster.run_cycles(STARTUP_S // 2)
+    assert len(cluster.get_slots("job")) == expected_count
+    cluster.run_cycles(STARTUP_S)
+    assert len(cluster.get_slots("job")) == 4
+
+
 def test_jobs_that_catch_up_leave_their_slots_to_those_that_wait(tmp_path):
     """Each job gets a minute of backlog, and the first nodes arrive a minute later."""
     scenario = create_scenario(

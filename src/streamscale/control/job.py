@@ -68,6 +68,7 @@ class ManagedJob:
         self.later_steps: list[WeightedPlacement] = []  # of a move in steps that has begun
         self._resumed_generation = 0  # the latest whose empty subtasks a step was to fill
         self.has_lost_node = False  # since the last move
+        self._loss_times_s = (-math.inf, -math.inf)  # of its last two losses of nodes
         self._transfer_slowdown = 1.0
         self._expected_transfer_s = self._earlier_steps_s = 0.0
         self.is_move_optional = False  # the last move only saves nodes
@@ -152,6 +153,11 @@ class ManagedJob:
         is_movable = view.is_running or (view.is_failing and (is_drain or self.violates_bounds))
         return bool(view.placement) and is_movable and not view.pending_placement and now_s >= self._retry_at_s
 
+    def is_losing_nodes(self, now_s: float, interval_s: float) -> bool:
+        """Return whether its last loss of a node was within interval_s of both the previous one and now_s."""
+        previous_s, last_s = self._loss_times_s
+        return 0 <= now_s - last_s < interval_s and last_s - previous_s < interval_s
+
     def get_planned_demand(self) -> JobDemand:
         """Return demand with the load that the policy expects while a new placement lasts."""
         groups = self.decision.groups if self.decision and self.decision.is_measured else {}
@@ -210,7 +216,9 @@ class ManagedJob:
         if self.later_steps and view.placement != self.later_steps[0].placement and not view.pending_placement:
             self.later_steps = []
         if previous.placement and view.placement and view.placement != previous.pending_placement:
-            self.has_lost_node |= not get_node_ids(previous.placement) <= get_node_ids(view.placement)
+            has_loss = not get_node_ids(previous.placement) <= get_node_ids(view.placement)
+            self.has_lost_node |= has_loss
+            self._loss_times_s = (self._loss_times_s[1], now_s) if has_loss else self._loss_times_s
         if view.placement:
             self.demand = resize_demand(self.demand, view.placement)
         return True

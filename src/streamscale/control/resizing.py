@@ -83,6 +83,8 @@ class Resizer:
             return None
         if job.later_steps and move.cause == "policy" and job.needs_growth and not _is_large_growth(move):
             return None
+        if move.cause == "policy" and _must_keep_size(cycle, job):
+            return None
         refusal, since_s, retry_at_s = self._refusals.get(job, (None, cycle.now_s, cycle.now_s))
         is_backing_off = move.cause == "policy" and cycle.now_s < retry_at_s
         if is_backing_off and not cycle.has_empty_node:
@@ -117,6 +119,12 @@ class Resizer:
             rebalance = Move(job, "policy", reason, job.demand, rebalance_groups=move.rebalance_groups)
             cycle.add_move(PlacedMove(rebalance, [job.current]))
             self._rebalanced[job] = job.current
+
+
+def _must_keep_size(cycle: Cycle, job: ManagedJob) -> bool:
+    """A job does not scale down during a wave of losses, unless a limit or a full cluster needs its slots."""
+    is_optional = job.decision is not None and not job.decision.refusal and not cycle.is_full
+    return job.is_losing_nodes(cycle.now_s, cycle.settings.node_startup_s) and is_optional and job.is_scaling_down
 
 
 def _plan_start(cycle: Cycle, job: ManagedJob) -> None:
