@@ -10,6 +10,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [One atomic write per part and destination](atomic-writes.md)
 - [One scale-up per backlog](backlog-drain.md)
 - [Requesting nodes for the backlog that a job will have](backlog-forecast.md)
+- [Where a late job's seconds went on real processes](late-jobs.md)
 - [The baseline](baseline.md)
 - [Watermarks per operator, and firing within an epoch's budget](bounded-firing.md)
 - [Pacing after a fault on the 40-operator graph](catch-up-window.md)
