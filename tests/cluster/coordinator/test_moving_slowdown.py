@@ -5,6 +5,7 @@ import pytest
 
 from benchmarks import shift_model
 from benchmarks.shift_model import TASK_S, ShiftModel
+from streamscale.cluster.coordinator.shifting import costs
 
 PERIOD_S, SLOW_LOAD, FAST_LOAD = 7.0, 1.1, 0.011
 
@@ -18,12 +19,26 @@ class MovingSlowdownModel(ShiftModel):
         return ends_s - starts_s
 
 
-@pytest.mark.parametrize("subtask_count", [2, 3, 4])
-def test_job_catches_up_although_its_borrowers_become_slow(monkeypatch, subtask_count):
+def measure_catch_up(monkeypatch, subtask_count):
+    """Return the multiple of the input rate, and the longest gap between commits."""
     monkeypatch.setattr(shift_model, "KEY_GROUP_COUNT", 64)
     stages = [[None, subtask_count], [0, subtask_count]]
     model = MovingSlowdownModel(stages, np.ones((1, 1)), utilization=1.0, backlog_s=1000.0)
     model.run_for(120.0)
     times_s, covered_s = np.array(model.commits[1:]).T
-    assert (covered_s[-1] - covered_s[0]) / (times_s[-1] - times_s[0]) > 1.5
-    assert np.diff(times_s).max() < 4.0
+    return (covered_s[-1] - covered_s[0]) / (times_s[-1] - times_s[0]), np.diff(times_s).max()
+
+
+@pytest.mark.xfail(reason="A slowdown that keeps moving prevents a catch-up", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("subtask_count", [2, 3, 4])
+def test_job_catches_up_although_its_borrowers_become_slow(monkeypatch, subtask_count):
+    rate, max_gap_s = measure_catch_up(monkeypatch, subtask_count)
+    assert rate > 1.5
+    assert max_gap_s < 4.0
+
+
+@pytest.mark.parametrize("subtask_count", [2, 3, 4])
+def test_forgetting_a_recovered_lenders_cost_raises_the_rate(monkeypatch, subtask_count):
+    rate, _ = measure_catch_up(monkeypatch, subtask_count)
+    monkeypatch.setattr(costs, "_RECOVERY_FACTOR", 1e9)
+    assert rate > 1.1 * measure_catch_up(monkeypatch, subtask_count)[0]

@@ -60,9 +60,6 @@ _RETRY_CHECKPOINT_EPOCH_COUNT = 8
 # The window is full-size until the busiest worker has this multiple of the work that epochs are sized for.
 _TOLERATED_STRAGGLER_FACTOR = 1.5
 _STRAGGLER_DECAY = 0.9  # per epoch
-# A shift cannot relieve the epochs in flight, so they shrink with EpochPacer.exposure beyond this.
-# See journal/moving-slowdown.md.
-_MAX_EXPOSURE = 2.0
 _TIME_TOLERANCE_S = 1e-4
 
 
@@ -124,8 +121,6 @@ class EpochPacer:
 
     def __init__(self) -> None:
         self.max_unread_count = 0  # for StartEpoch
-        # The factor by which an epoch's work would grow if the worker with the largest share became the slowest one.
-        self.exposure = 1.0
         self.bounds = SizeBounds()
         self.catch_up = CatchUpInterval()
         self._is_replaying = False  # after shrink_epochs, until the job has caught up
@@ -230,7 +225,7 @@ class EpochPacer:
         scheduled_s = _get_next_multiple(self._last_start_s, self.epoch_length_s)
         if self.is_backlogged and running_epoch_count <= self._parameters.backlog_epochs_per_stage * self._depth:
             # Epochs that cannot grow any more must not be spaced, which would limit the rate of cheap records.
-            spacing_s = self._min_length_s * _EARLY_EPOCH_SPACING * self._get_exposure_factor()
+            spacing_s = self._min_length_s * _EARLY_EPOCH_SPACING
             return min(scheduled_s, self._last_start_s + (0 if self._is_near_record_limit else spacing_s))
         return scheduled_s
 
@@ -286,7 +281,6 @@ class EpochPacer:
         if cost is None or not cost.is_measured:
             return min(max_count, INITIAL_RECORD_LIMIT)
         factor = scale * self._get_work_factor(cost, epoch) * (self._ramp_factors[0] if self._ramp_factors else 1.0)
-        factor *= self._get_exposure_factor()
         length_s = self._get_work_length_s(cost)
         record_count = factor * (length_s - cost.fixed_cost_s - cost.search_s) * cost.get_record_rate() / worker_count
         record_count = min(record_count, self._restore_limits.get(origin, math.inf) / worker_count)
@@ -358,10 +352,6 @@ class EpochPacer:
     def _get_work_length_s(self, *other_costs: OriginCost) -> float:
         """Return the epoch length of the job if it is fully utilized."""
         return max(self._get_min_length_s(*other_costs), _TARGET_PIPELINE_LATENCY_S / self._depth)
-
-    def _get_exposure_factor(self) -> float:
-        """Epochs that are sized for the median node do not grow with the loans of a slow one."""
-        return 1.0 if self._parameters.ignores_stragglers else min(1.0, _MAX_EXPOSURE / self.exposure)
 
     def _get_work_factor(self, cost: OriginCost, epoch: int) -> float:
         if self._is_first_epoch:

@@ -243,7 +243,6 @@ class ShiftPlanner:
         """Return whether there may be anything to shift."""
         if now_s >= self._updated_at_s + _MIN_UPDATE_INTERVAL_S:
             self._updated_at_s, self._has_estimates = now_s, self._costs.update_averages(now_s)
-            self._context.pacer.exposure = self._compute_exposure()
         if not self._has_estimates:
             return False
         is_busy = self._costs.get_max_busy_fraction() >= MIN_OVERLOAD * (
@@ -260,15 +259,6 @@ class ShiftPlanner:
                 loans.state_bytes = stats[group].state_bytes
                 loans.update_shares()
         return True
-
-    def _compute_exposure(self) -> float:
-        if not (self._has_estimates and self.count_lent_key_groups()):
-            return 1.0
-        loads, max_load = self._costs.estimate_group_loads()[0], 0.0
-        for index, loans in enumerate(self._loans.values()):
-            if len(loans.lent_key_groups):
-                max_load = max(max_load, loans.shares.max() * loads[self._costs.get_members(index)].max())
-        return max(1.0, float(max_load / self._sum_by_slot(loads).max()))
 
     def _estimate_group_loads(self) -> tuple[Floats, Floats]:
         """Under a backlog the demand is the rate at which the tightest group would be full if it were balanced."""
