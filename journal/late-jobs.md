@@ -53,6 +53,9 @@ Two runs of each case, eight clusters at once on 32 cores.
 In the run of 109 s, the job scaled down 12 s before the sixth loss, and had to scale up again. Since then, a job that has lost nodes twice within a start-up does not scale down for another one. That is not measured on real processes.
 The six losses reach their target only if the first does not make the job late, which needs a spare node that a stated utilization of 0.9 does not pay for.
 
+The longest planning cycle, in CPU seconds on a busy machine with a simulated engine, was 0.34 after the largest job lost 5% of its nodes, and 0.8 for a surge of 1,000 jobs in a full cluster.
+For a surge of 10,000 jobs on 2,000 nodes it was **1.2**; the median was 0.48, and 2 of 61 cycles took over 1 s.
+
 ## What failed
 
 - Three times the size for every backlog, without the lower multiple for load above the mean, took 408 nodes for a fiftyfold rise, against a limit of 400. Three times the *load* as a
