@@ -172,6 +172,19 @@ async def test_required_workers_of_a_crowded_node_start_one_at_a_time(start_agen
     assert starting_counts == [1, 1, 1]
 
 
+@pytest.mark.xfail(
+    reason="A lost node with hundreds of jobs delays the jobs of other nodes", raises=AssertionError, strict=True
+)
+async def test_restart_on_a_crowded_node_yields_to_the_queued_epochs_of_other_jobs(start_agent, monkeypatch):
+    """scenarios/1000-jobs.toml shows the effect on real processes."""
+    monkeypatch.setattr("streamscale.cluster.agent.node.CROWDED_WORKERS_PER_SLOT", 0)
+    queries = []
+    monkeypatch.setattr("streamscale.cluster.agent.node.EpochQueue.has_waiting_epochs", lambda _: queries.append(1))
+    async with start_agent(size=NodeSize(slot_count=1)) as coordinator:
+        await asyncio.gather(*(coordinator.set_workers(name, overcommit=True) for name in "abc"))
+    assert queries
+
+
 async def test_only_an_empty_node_is_released(start_agent):
     async with start_agent() as coordinator:
         node = (coordinator.node_address, coordinator.credentials, "node")
