@@ -23,6 +23,16 @@ The largest job's two days were 650 to 850 s late on equal machines. A trace of 
 The simulator now lets added subtasks carry load while their state loads. Its first version gave the policy no metrics meanwhile, which made
 `large-state-morning` 466 s late: the policy must see the arrivals during a move.
 
+## The final two days
+
+The rows above are single runs, and the final code gave worse figures than their best, after further changes to node requests, steps and the model of loans.
+A few incidents decide each run, so a difference of 200 s may be chance. It was not traced.
+
+| Nodes | Saved | Seconds late; the budget is 173 | Longest late periods |
+| --- | --- | --- | --- |
+| Equal, full size | 49% | 490 | 220 s after losing 40 nodes; 190 s from 128,480 s, without a fault; 60 s after losing one |
+| Measured speeds, a tenth | 37% | 296 | 191 s after losing one; 57 s without a fault |
+
 ## What failed
 
 - Counting a scale-up as urgent only beyond saturation. Noise in one narrow group still exceeded it: three late periods instead of four.
@@ -32,7 +42,7 @@ The simulator now lets added subtasks carry load while their state loads. Its fi
 
 - **`noisy-peak`.** With costs that give the measured load of 135 slots, eight columns were 17 to 29 s late, on 10,400 to 10,900 node seconds. The job is 10 s behind when
   its nodes are ready, and all 52 remove 0.13 s of that each second. Its limit of 47 nodes needs a mean utilization of 0.72, and whole subtasks in 20 groups leave 0.68.
-- **Losing 40 nodes at the peak** costs 160 s of a budget of 173 s, since replacements take 120 s to start. Only headroom avoids that.
+- **Losing 40 nodes at the peak** costs 160 to 220 s of a budget of 173 s, since replacements take 120 s to start. Only headroom avoids that.
 - **Steps may be obsolete.** Keeping every scale-up on a nearly full cluster whole also made the expected failure `test_large_state_stays_fresh_through_a_scale_up` pass.
   Two tests require steps for a move of five minutes, and no such move has run with loans, so steps remain.
 - **Losing 4 of 306 nodes at a stated 0.9** is still later than the 164 s of release 0.5. That job falls behind from its start, and gets nodes only after 166 s.
