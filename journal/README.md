@@ -162,6 +162,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The independent promise check](promise-check.md)
 - [The promise check with shifts](promise-check-shifts.md)
 - [The promise check after the file source's rewrite, with a review of changed tests](promise-check-features.md)
+- [The promise check after early processing, warm copies and continued loans](promise-check-early-processing.md)
 - [Tuning the policy on random scenarios](random-scenarios.md)
 - [Time over the target after a lost node](recovery-time.md)
 - [Review of the tests that were removed after 0.5](removed-tests.md)
