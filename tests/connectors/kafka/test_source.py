@@ -216,6 +216,21 @@ def test_topic_that_is_recreated_between_two_refreshes_is_read_once(
     assert job.read_records() == []
 
 
+@pytest.mark.xfail(reason="A re-created Kafka topic can be read twice", raises=AssertionError, strict=True)
+def test_empty_topic_that_is_recreated_while_its_id_gets_no_reply_is_read_once(topic, monkeypatch):
+    monkeypatch.setattr(kafka_monitor, "REFRESH_INTERVAL_S", 1e9)
+    read_indexes(job := topic.start_job(skip_deleted=True), 0)
+    topic.recreate()
+    topic.append_indexes(range(5))
+    with monkeypatch.context() as context:
+        context.setattr(kafka_monitor.TopicMonitor, "_verify_topic_id", lambda *_: False)
+        context.setattr(kafka_monitor.TopicMonitor, "refresh_topic_id", lambda monitor: monitor._metadata.topic_id)
+        indexes = read_indexes(job, 5)
+    job.restart()
+    topic.append_indexes([5])
+    assert indexes + read_indexes(job, 1) == [*range(6)]
+
+
 def test_stored_partitions_without_a_topic_id_are_not_read_again(topic):
     topic.append_indexes(range(5))
     assert read_indexes(SourceJob(topic.create_source, [f"{topic.name}-0"], {0: 3}), 2) == [3, 4]
