@@ -56,6 +56,25 @@ Idle time is no sufficient signal either: a worker whose function waits is often
 Such a rate was [rejected earlier](download-feedback.md#the-receivers-cpu-time) for its duration. It now applies only while the job has used half of its freshness target.
 A worker that has had no idle time for 5 s is exempt, since it would be as late after a slower download.
 
+## Results
+
+`noisy-peak` on a 32-core machine, traced, with right output. **It still misses its expectations, and two of the runs are worse than the 63, 32 and 40 s before.**
+Those earlier runs were not traced and had another host, and no run of their commit was made beside these, so a regression is neither shown nor excluded.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Cores that the machine's own host withheld | 0.4 | 0.8 | 1.8 |
+| Seconds behind from 60 to 70 s | 12.0 | 13.7 | 13.0 |
+| The scale-up from 160 to 208 subtasks, with 2.4 GB | 27.5 s | 22.6 s | 25.9 s |
+| The added workers' busy time relative to the others', 5 and 7 s after its start | 0.75; 1.12 | 0.81; 1.07 | 0.83; 0.97 |
+| Events/s on 52 nodes, from 80 to 130 s | 83,000 | 84,000 | 75,000 |
+| Over the target | 38 s | 127 s | 165 s |
+
+The added nodes carry their load within 5 to 7 s, but 12 s of backlog at a surplus of 9,000 events/s takes far longer than the warm-up. Runs 2 and 3 also fell behind later on 50 to 52 nodes, mostly while no rescale ran.
+The filling took 14 to 18 s, against 5 to 7 s at half size. That is not traced.
+
+`benchmarks.busy_rescale`, with 650 MB per subtask and links of 100 MB/s, is about as before: keyed records after 3.4 s, and 25, 59 and 99% of the share after 5, 10 and 20 s. It took 34 s instead of 24 s, and the freshness rose from 1.7 to at most 3.6 s.
+
 ## Not built
 
 | Option | Reason |
