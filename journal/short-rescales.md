@@ -75,6 +75,9 @@ The filling took 14 to 18 s, against 5 to 7 s at half size. That is not traced.
 
 `benchmarks.busy_rescale`, with 650 MB per subtask and links of 100 MB/s, is about as before: keyed records after 3.4 s, and 25, 59 and 99% of the share after 5, 10 and 20 s. It took 34 s instead of 24 s, and the freshness rose from 1.7 to at most 3.6 s.
 
+Without tracing, on 95270be9, three runs of `noisy-peak` were over the target for 13, 30 and 6 s, against 63, 32 and 40 s for 926ee8fc on another day. They took 10,811, 10,610 and 10,362 node seconds, without a reversal.
+Each was 11 to 13 s behind at 70 s, and within 5 s from 96 to 105 s on. The second was late again later. Each kept 50 to 52 nodes until 190 s or longer, and the limit allows a mean of 47.
+
 ## Not built
 
 | Option | Reason |
