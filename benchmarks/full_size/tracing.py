@@ -4,6 +4,7 @@ HOOKS names every internal of the product that the analysis depends on. A field 
 """
 
 import os
+import threading
 import time
 import zlib
 from collections import Counter, defaultdict
@@ -186,6 +187,24 @@ def record_read_bytes(content, *_):
         fields["read_bytes"] = fields.get("read_bytes", 0) + len(content)
 
 
+def trace_store_read(get_ranges):
+    def read_traced_ranges(store, path, ranges):
+        start_s, chunks = time.time(), get_ranges(store, path, ranges)
+        if worker.slot:
+            write_event(
+                "read",
+                node=worker.node_id,
+                thread=threading.current_thread().name.partition("_")[0],
+                object=zlib.crc32(path.encode()),
+                duration_s=time.time() - start_s,
+                size_kb=sum(map(len, chunks)) >> 10,
+                range_count=len(ranges),
+            )
+        return chunks
+
+    return read_traced_ranges
+
+
 def record_admission(_result, _tracker, start, *_):
     write_event("admission", epoch=start.epoch, is_checkpoint=start.is_checkpoint, has_shift=bool(start.shift))
 
@@ -247,6 +266,7 @@ HOOKS = {
         "Attempt.start_epoch": call_after(record_command),
     },
     "streamscale.engine.exchange.value_reads": {"ValueClient.read_values": call_after(record_read_bytes)},
+    "streamscale.storage.base": {"ObjectStore.get_ranges": trace_store_read},
     "streamscale.engine.worker.slot_budget": {"SlotBudget.charge_busy_time": call_after(record_budget_wait)},
     "streamscale.engine.exchange.peers": {"PeerNetwork._receive_message": call_after(record_arrival)},
     "streamscale.cluster.coordinator.epochs.acknowledgements": {
