@@ -5,9 +5,10 @@ from collections.abc import Sequence
 import numpy as np
 
 from streamscale.api.connectors import OffsetRange, Source, SourceBatch
+from streamscale.api.context import get_context
 from streamscale.graph.key_groups import Hashes
 from streamscale.records.batch import Array, Batch, build_object_array
-from streamscale.scenario.synthetic.clock import RunClock
+from streamscale.scenario.synthetic.clock import START_TIME_VARIABLE, RunClock
 from streamscale.scenario.synthetic.records import generate_events, split_rows
 from streamscale.scenario.traffic import AppendLog, SourceTraffic
 
@@ -65,7 +66,9 @@ class SyntheticSource(Source):
         partitions, starts, counts = np.array(rows, np.int64).reshape(-1, 3).T
         offsets, keys, times_ms, ids = generate_events(self._traffic, self._log, partitions, starts, counts)
         batch = Batch(keys, times_ms, build_columns(ids, ids, self._padding_word_count, self._is_per_record))
-        last_times_ms = (np.append(0, times_ms)[counts.cumsum()] * (counts > 0)).tolist()
+        # Event times count from the start of the run, but arrival times are Unix times.
+        start_time_ms = int(float(get_context().variables.get(START_TIME_VARIABLE, 0)) * 1000)
+        last_times_ms = ((np.append(0, times_ms)[counts.cumsum()] + start_time_ms) * (counts > 0)).tolist()
         return SourceBatch(batch, offsets, counts, (starts + counts).tolist(), min_arrival_times_ms=last_times_ms)
 
     def _build_log(self) -> None:
