@@ -16,3 +16,16 @@
 The test failed once in seven runs on a busy machine. After a slow reply the ID was not queried for ten times as long, and a poll in that time read the new topic from the old offset.
 Such a poll now makes the next fetch start one message early and compare it, which needs only the leader. A partition without such a message queries the ID regardless.
 Withholding the end offsets until a reply would also cover a timeout of that query, but one unresponsive broker would then delay every partition.
+
+## By contract
+
+A partition without such a message was still read if that query took over 1 s. Now the fetcher returns a partition's first messages only after a request for the ID, sent after their fetch, has confirmed it.
+Until then the partition keeps its backlog and counts as unavailable, so it holds the watermark and the job is unhealthy after 10 s.
+
+| Option | Result |
+| --- | --- |
+| Withhold the end offsets of all partitions | Not built: one unresponsive broker, which the client has picked as the controller, would stop every partition |
+| Withhold those of partitions without a read message | Not built: the ID is then verified before the fetch, which the new topic can still answer |
+| Confirm the ID after the fetch | Chosen. It costs one Metadata request for the first messages, which all fetched partitions share |
+
+A second gap: if the new topic had a transaction marker at the offset of the last message that was read, the comparison took it for compaction. A missing message now makes the fetcher query the ID.

@@ -3,6 +3,7 @@
 import math
 import pickle
 import random
+from concurrent.futures import Future
 from datetime import UTC, datetime
 
 import pytest
@@ -203,8 +204,6 @@ def test_topic_that_is_recreated_between_two_refreshes_is_read_once(
     topic, monkeypatch, old_count, new_count, follows_slow_reply
 ):
     monkeypatch.setattr(kafka_monitor, "REFRESH_INTERVAL_S", 1e9)
-    if not old_count:
-        monkeypatch.setattr(kafka_monitor, "_REPLY_TIMEOUT_S", 60)  # Only the topic's ID can tell.
     topic.append_indexes(range(old_count))
     read_indexes(job := topic.start_job(skip_deleted=True), old_count)
     if follows_slow_reply:
@@ -216,19 +215,75 @@ def test_topic_that_is_recreated_between_two_refreshes_is_read_once(
     assert job.read_records() == []
 
 
-@pytest.mark.xfail(reason="A re-created Kafka topic can be read twice", raises=AssertionError, strict=True)
+def delay_topic_ids(job, monkeypatch):
+    """Return a function that delivers the replies to the requests so far. Each later request is delayed too."""
+    monitor, requests = job.readers[0]._source._monitor, []
+    request_description = monitor._request_description
+
+    def request_delayed_description():
+        requests.append((delayed := Future(), request_description().result()))
+        return delayed
+
+    def deliver_replies():
+        while requests:
+            delayed, description = requests.pop()
+            delayed.set_result(description)
+
+    monkeypatch.setattr(monitor, "_request_description", request_delayed_description)
+    monkeypatch.setattr(kafka_monitor, "_REPLY_TIMEOUT_S", 0.2)
+    return deliver_replies
+
+
+def wait_for_unconfirmed_id(job):
+    def is_unconfirmed():
+        assert job.run_epoch() == []
+        return "not confirmed the topic's ID" in str(job.readers[0]._source.get_unavailable_partitions())
+
+    wait_until(is_unconfirmed)
+
+
 def test_empty_topic_that_is_recreated_while_its_id_gets_no_reply_is_read_once(topic, monkeypatch):
     monkeypatch.setattr(kafka_monitor, "REFRESH_INTERVAL_S", 1e9)
     read_indexes(job := topic.start_job(skip_deleted=True), 0)
     topic.recreate()
     topic.append_indexes(range(5))
     with monkeypatch.context() as context:
-        context.setattr(kafka_monitor.TopicMonitor, "_verify_topic_id", lambda *_: False)
-        context.setattr(kafka_monitor.TopicMonitor, "refresh_topic_id", lambda monitor: monitor._metadata.topic_id)
-        indexes = read_indexes(job, 5)
+        deliver_replies = delay_topic_ids(job, context)
+        wait_for_unconfirmed_id(job)
+    deliver_replies()
+    indexes = read_indexes(job, 5)
     job.restart()
     topic.append_indexes([5])
     assert indexes + read_indexes(job, 1) == [*range(6)]
+
+
+def test_first_messages_wait_for_a_slow_topic_id_and_later_ones_do_not(topic, monkeypatch):
+    monkeypatch.setattr(kafka_monitor, "REFRESH_INTERVAL_S", 1e9)
+    read_indexes(job := topic.start_job(), 0)
+    deliver_replies = delay_topic_ids(job, monkeypatch)
+    topic.append_indexes(range(5))
+    wait_for_unconfirmed_id(job)
+    deliver_replies()
+    assert read_indexes(job, 5) == [*range(5)]
+    topic.append_indexes([5])
+    assert read_indexes(job, 1) == [5]
+
+
+def test_topic_that_is_recreated_with_a_marker_at_the_last_read_offset_is_read_once(topic, monkeypatch):
+    monkeypatch.setattr(kafka_monitor, "REFRESH_INTERVAL_S", 1e9)
+    topic.append_indexes(range(3))
+    read_indexes(job := topic.start_job(skip_deleted=True), 3)
+    job.readers[0]._source._monitor._topic_id_due_s = math.inf
+    topic.recreate()
+    producer = topic.kafka.create_producer(topic.name)
+    producer.begin_transaction()
+    topic.append_indexes([100, 101], producer)
+    producer.commit_transaction(TIMEOUT_S)
+    wait_until(lambda: topic.kafka.query_offset(topic.name) == 3)
+    topic.append_indexes([102, 103])
+    assert read_indexes(job, 4) == [100, 101, 102, 103]
+    job.restart()
+    assert job.read_records() == []
 
 
 def test_stored_partitions_without_a_topic_id_are_not_read_again(topic):

@@ -4,6 +4,7 @@ import time
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Mapping
+from concurrent.futures import Future
 from contextlib import closing
 from dataclasses import dataclass, field
 from functools import cache, partial
@@ -63,13 +64,22 @@ class _PartitionBuffer:
     # An assignment starts one message early, and expects that message to be unchanged.
     expected: MessageProof | None = None
     rewound_offset: int | None = None  # where a truncated log diverged; the next read returns only this offset
-    # Without topic IDs: fetched_offset at the start of the latest probe, and of the latest that has succeeded.
+    # fetched_offset at the start of the latest probe or ID confirmation, and of the latest that has succeeded.
     probed_offset: int = 0
     verified_offset: int = 0
 
     @property
     def is_suspended(self) -> bool:
         return self.is_topic_replaced or self.awaited_offset is not None
+
+    @property
+    def needs_topic_id(self) -> bool:
+        """Whether no message was read yet, so that only the ID can show which topic the fetched ones are from."""
+        return bool(self.topic_id and self.messages) and not (self.returned or self.history)
+
+    @property
+    def awaits_topic_id(self) -> bool:
+        return self.needs_topic_id and self.messages[0].offset() >= self.verified_offset
 
 
 class TopicFetcher:
@@ -90,6 +100,8 @@ class TopicFetcher:
         self._config = {**_DEFAULT_CONFIG, **config}
         self._consumer: Any = Consumer(self._config)
         self._prober = MessageProber(topic, self._config)
+        self._id_confirmation: Future[Any] | None = None
+        self._is_id_overdue = False
 
     def seek_partition(
         self, number: int, offset: int, history: ReadHistory = (), topic_id: str = "", start_time_ms: int | None = None
@@ -111,8 +123,9 @@ class TopicFetcher:
     def get_read_offsets(self) -> dict[int, int]:
         return {number: buffer.read_offset for number, buffer in self._buffers.items()}
 
-    def has_read_message(self, number: int) -> bool:
-        return number in self._buffers and bool(self._buffers[number].returned or self._buffers[number].history)
+    def get_unconfirmed_numbers(self) -> set[int]:
+        """Return the partitions whose first messages are withheld, because the topic's ID got no reply in time."""
+        return {number for number, each in self._buffers.items() if self._is_id_overdue and each.awaits_topic_id}
 
     def verify_positions(self, numbers: Iterable[int]) -> None:
         """Make the next fetch of the partitions check that the last message that was read is unchanged."""
@@ -158,6 +171,11 @@ class TopicFetcher:
         if not self._monitor.poll_metadata().topic_id:
             self._verify_fetches({number: end for number, (_, end) in bounds.items()})
             limits = {number: min(limit, self._buffers[number].verified_offset) for number, limit in limits.items()}
+        elif first_reads := {number: buffer for number in bounds if (buffer := self._buffers[number]).needs_topic_id}:
+            if any(buffer.awaits_topic_id for buffer in first_reads.values()):
+                self._confirm_topic_id()
+            for number, buffer in first_reads.items():
+                limits[number] = min(limits[number], max(buffer.verified_offset, buffer.read_offset))
         return [
             _take_messages(self._buffers[number], end, limits[number], end_time_ms)
             for number, (_, end) in bounds.items()
@@ -172,6 +190,21 @@ class TopicFetcher:
         if offset == buffer.awaited_offset and buffer.rewound_offset is None:
             buffer.awaited_offset = None
         return buffer.history
+
+    def _confirm_topic_id(self) -> None:
+        """Advance each verified_offset over what was fetched before a request that the brokers have answered."""
+        if self._id_confirmation is None:
+            for buffer in self._buffers.values():
+                buffer.probed_offset = buffer.fetched_offset
+            self._id_confirmation = self._monitor.start_id_confirmation()
+        self._is_id_overdue = True
+        if self._id_confirmation.done():
+            description, self._id_confirmation = self._id_confirmation, None
+            topic_id = self._monitor.finish_id_confirmation(description)
+            self._is_id_overdue = topic_id is None
+            for buffer in self._buffers.values():
+                if buffer.topic_id == topic_id:
+                    buffer.verified_offset = buffer.probed_offset
 
     def _verify_fetches(self, end_offsets: Mapping[int, int]) -> None:
         """Advance each verified_offset over what was fetched before end_offsets, unless the brokers reply too late."""
@@ -255,7 +288,7 @@ class TopicFetcher:
             elif buffer.start_time_ms is not None and 0 <= message.timestamp()[1] < buffer.start_time_ms:
                 buffer.fetched_offset = offset + 1
             elif offset >= buffer.fetched_offset:
-                if buffer.expected and self._has_diverged(message, buffer.expected):
+                if buffer.expected and (self._has_other_id(buffer) or self._has_diverged(message, buffer.expected)):
                     lost_numbers.add(number)
                     continue
                 buffer.messages.append(message)
@@ -267,6 +300,9 @@ class TopicFetcher:
                 lost_numbers.add(number)
         for number in lost_numbers:
             self._handle_lost_position(number)
+
+    def _has_other_id(self, buffer: _PartitionBuffer) -> bool:
+        return bool(buffer.topic_id) and buffer.topic_id != self._monitor.refresh_topic_id()
 
     def _has_diverged(self, message: Any, removed: MessageProof) -> bool:
         """Return whether a truncation, and not compaction, has removed the last message that was read."""
@@ -289,7 +325,7 @@ class TopicFetcher:
         buffer, name = self._buffers[number], f"{self._topic}-{number}"
         self._set_assigned({number: False})
         self._prober.cancel_probe(number)
-        if buffer.topic_id and buffer.topic_id != self._monitor.refresh_topic_id():
+        if self._has_other_id(buffer):
             buffer.is_topic_replaced = True
             return
         start_offset = self._monitor.query_offset(number, "earliest")

@@ -74,9 +74,19 @@ class TopicMonitor:
             self._adopt_metadata(self._query_metadata())
         return self._metadata.topic_id
 
-    def verify_topic_id(self) -> None:
-        """Unlike poll_end_offsets, wait for a reply even after slow ones, but at most for _REPLY_TIMEOUT_S."""
-        self._verify_topic_id(self._request_description())
+    def start_id_confirmation(self) -> Future[Any]:
+        """Return a request for finish_id_confirmation, once it is done or _REPLY_TIMEOUT_S has passed."""
+        wait([description := self._request_description()], _REPLY_TIMEOUT_S)
+        return description
+
+    def finish_id_confirmation(self, description: Future[Any]) -> str | None:
+        """Return the ID that the topic had after the request was sent, or None if the request has failed."""
+        if description.exception():
+            return None
+        topic_id = _get_topic_id(description) or self._metadata.topic_id
+        if topic_id != self._metadata.topic_id:
+            self.refresh_topic_id()
+        return topic_id
 
     def request_listing(self) -> bool:
         """Return False until finish_listing has seen the previous reply. poll_end_offsets shares the request."""

@@ -239,16 +239,21 @@ class KafkaSource(JsonSource):
         return self._end.are_final(self._owned.values())
 
     def get_blocked_partitions(self) -> dict[str, str]:
-        reasons = {}
-        for number, partition in self._owned.items():
-            if number in self._monitor.unavailable:
-                reasons[partition] = f"its leader is unavailable: {self._monitor.unavailable[number][1]}"
-            elif self._monitor.transactions[number].has_open_transaction and not self._end.are_final([partition]):
-                reasons[partition] = f"an open transaction blocks offset {self._monitor.end_offsets[number]}"
-        return reasons
+        return {
+            partition: f"an open transaction blocks offset {self._monitor.end_offsets[number]}"
+            for number, partition in self._owned.items()
+            if self._monitor.transactions[number].has_open_transaction and not self._end.are_final([partition])
+        } | self.get_unavailable_partitions()
 
-    def get_unavailable_partitions(self) -> set[str]:
-        return {partition for number, partition in self._owned.items() if number in self._monitor.unavailable}
+    def get_unavailable_partitions(self) -> dict[str, str]:
+        if not self._owned:  # A worker without partitions must not connect.
+            return {}
+        reasons = dict.fromkeys(
+            self._fetcher.get_unconfirmed_numbers(), "the brokers have not confirmed the topic's ID"
+        )
+        for number, (_, cause) in self._monitor.unavailable.items():
+            reasons[number] = f"its leader is unavailable: {cause}"
+        return {partition: reasons[number] for number, partition in self._owned.items() if number in reasons}
 
     def get_stable_time_s(self, partition: str) -> float | None:
         return self._monitor.transactions[self._parse_partition(partition)].stable_time_s
@@ -294,8 +299,6 @@ class KafkaSource(JsonSource):
         self._fetcher.verify_positions(numbers)
         if any(self._monitor.end_offsets[number] < read_offsets.get(number, 0) for number in numbers):
             self._monitor.refresh_topic_id()
-        elif not all(map(self._fetcher.has_read_message, numbers)):
-            self._monitor.verify_topic_id()
 
     def _limit_end_offsets(self, offsets: dict[str, int], polled_at_ms: int) -> None:
         for number, name in self._owned.items():
