@@ -5,6 +5,7 @@ import itertools
 import pytest
 from msgspec.structs import replace
 
+from streamscale.cluster.coordinator.recovery.liveness import MAX_SILENCE_TIMEOUT_S
 from streamscale.cluster.coordinator.recovery.node_faults import NodeFaults
 from streamscale.graph.assignment import Slot, get_node_ids
 from streamscale.protocol.worker import Failed, PeerUnreachable
@@ -34,6 +35,18 @@ def test_broken_link_costs_one_of_its_nodes(cluster):
     assert len(remaining := wait_for_recovery(cluster) & {"a", "b"}) == 1
     cluster.scheduler.run_for(60)
     assert set(cluster.summary.failed_nodes) == {"a", "b"} - remaining
+
+
+def test_recovery_does_not_wait_for_the_verdict_on_a_silent_node_that_its_peers_cannot_reach(cluster):
+    (coordinator,), attempt = cluster.list_coordinators(), cluster.summary.attempt
+    nodes = coordinator.core.nodes
+    nodes.liveness.get_timeout_s = lambda *_: MAX_SILENCE_TIMEOUT_S
+    cluster.agents["b"].pause(10)
+    cluster.run_until(lambda: nodes.liveness.get_unanswered_suspects(), timeout_s=2)
+    report_unreachable(cluster, "a", "b")
+    assert "b" not in wait_for_recovery(cluster) and "b" in nodes
+    cluster.scheduler.run_for(15)
+    assert cluster.summary.attempt == attempt + 1
 
 
 def test_node_that_reaches_no_other_is_the_only_one_avoided(cluster):

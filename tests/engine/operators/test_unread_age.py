@@ -2,9 +2,12 @@
 
 import dataclasses
 import time
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from streamscale.engine.sources import operator
 from tests.support.source_job import SourceJob
 from tests.support.watermark_job import SeriesSource
 
@@ -39,3 +42,19 @@ def test_source_without_event_times_needs_arrival_times(has_arrival_times):
 
     unread_since_s = read_backlog(ArrivalSource(["east"], has_time=False), range(0, 100_000, 1000), 50)
     assert unread_since_s == 49 * has_arrival_times
+
+
+def test_backlog_of_a_source_without_times_keeps_its_age_through_rollbacks(monkeypatch):
+    source, clock = SeriesSource(["east"], has_time=False), SimpleNamespace(time_s=1e9)
+    monkeypatch.setattr(operator, "time", mock.Mock(wraps=time, time=lambda: clock.time_s))
+    job, arrival_times_s = SourceJob(lambda: source, ["east"]), []
+    for second in range(300):
+        clock.time_s += 1
+        source.partitions["east"] += [(0, 0, None)] * 2
+        arrival_times_s += [clock.time_s] * 2
+        if second in (100, 130, 131):
+            job.restart()
+        job.run_epoch(1)
+        if second >= 100:
+            arrived_at_s = arrival_times_s[job.offsets[0]]
+            assert 0 <= arrived_at_s - job.get_unread_since_s() < (clock.time_s - arrived_at_s) / 4

@@ -167,6 +167,8 @@ class StoreCluster:
                 assert self.disk_bytes < 1 << 20, "only a full disk deletes the values that a rollback needs"
                 return self.restore(owners, lazy)
             store.restore(self.epoch, owned, self.catalog.select_segments("count", owned), lazy, held)
+            if worker in self.copying_workers:
+                store.copy_borrowed_values(held & ~owned)
         self.continued_loan_count += int(is_continued.sum())
 
     def prefetch(self, owners, after_epoch=0):

@@ -189,7 +189,7 @@ def test_random_rollbacks_with_continued_loans_match_a_dictionary(cluster, monke
         cluster.limit_disk(90_000)
     cluster.upload_probability, cluster.shift_probability = 0.6, random.choice([0.1, 0.2])
     options = {"rewrite_fraction": random.choice([0.1, 1]), "delete_fraction": random.choice([0, 0.05, 0.5])}
-    workload = random.choice([30, 200]), options
+    workload, cluster.copying_workers = (random.choice([30, 200]), options), {0, 1}
     cluster.run_checkpoint(range(300))
     for _ in range(15):
         run_checkpoints(cluster, workload, random.integers(6))

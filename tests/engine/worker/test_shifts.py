@@ -1,17 +1,20 @@
 """Output must not depend on shifts, whatever rescales and rollbacks they meet."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from streamscale import Job
 from streamscale.cluster.coordinator.shifting.planner import ShiftPlanner
 from streamscale.engine.exchange import relay
 from streamscale.engine.exchange.messages import Transfer
 from streamscale.engine.state.loading import SegmentLoader
+from streamscale.engine.state.loan_downloads import LoanDownloader
 from streamscale.engine.state.store import StateStore
 from streamscale.engine.worker.executor import Executor
 from streamscale.engine.worker.tasks import AcceptTransfersTask, ProcessTask, TaskQueue
@@ -223,6 +226,43 @@ def test_output_with_subtasks_that_keep_their_loans_equals_that_of_one_worker(st
         harness.checkpoint(get_watermark_ms(harness))
     harness.kill_worker(harness.random.choice(list(harness.workers)))
     harness.deploy(target if seed % 2 else interim)
+    assert run_to_end(harness) == expected
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_added_subtasks_keep_their_loans_and_resume_their_downloads_after_a_rollback(start_workers, monkeypatch, seed):
+    expected = run_to_end(start_workers(build_job, parallelism=1))
+    harness = start_workers(build_job, range(2, 4), seed)
+    harness.checkpoint(get_watermark_ms(harness))
+    harness.deploy(interim := add_empty_subtasks(harness))
+    harness.checkpoint(get_watermark_ms(harness))
+    target, shifts = harness.build_assignment(1), RandomShifts(harness)
+    for group, slots in interim.placement.items():
+        owners = np.where(np.arange(harness.graph.key_group_count) % 2, len(slots) - 1, interim.get_owners(group))
+        target.placement[group], target.owners[group] = slots, owners.astype("<u2").tobytes()
+    shifts.planner.prepare_rescale(target, 0.0)
+    with mock.patch.object(shifts, "draw_holders", lambda _, loans: loans.next_owners.copy()):
+        shifts.shift()
+    harness.checkpoint(get_watermark_ms(harness))
+    filled_loans, copied = shifts.planner.describe_filled_loans(), defaultdict(list)
+    add_key_groups = LoanDownloader.add_key_groups
+
+    def record_key_groups(downloader, key_groups):
+        copied[downloader] += np.flatnonzero(key_groups).tolist()
+        add_key_groups(downloader, key_groups)
+
+    monkeypatch.setattr(LoanDownloader, "add_key_groups", record_key_groups)
+    shifts.roll_back(interim)
+    assert shifts.planner.describe_filled_loans() == filled_loans
+    harness.checkpoint(get_watermark_ms(harness))
+    index = list(harness.graph.operators_by_name).index("lists")
+    store = harness.workers[interim.placement["lists"][-1]][1].stores[index]
+    assert sorted(copied[store._loan_downloader]) == list(range(1, harness.graph.key_group_count, 2))
+
+    while not shifts.counts["kept"]:
+        shifts.rescale(target)
+        harness.checkpoint(get_watermark_ms(harness))
+        target = replace(target, generation=harness.build_assignment(1).generation)
     assert run_to_end(harness) == expected
 
 

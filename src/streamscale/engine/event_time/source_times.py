@@ -161,7 +161,7 @@ class EventTimeTracker:
             time_ms = series.get_confirmed_time_ms() - series.activity.clock_lead_ms
         # A time after the poll that saw the next record is that of a fast clock.
         is_plausible = bool(partition.unread_polls) and time_ms <= partition.unread_polls[0][1] * 1000
-        return max(partition.covered_at_s, time_ms / 1000 * is_plausible)
+        return max(partition.covered_at_s or partition.find_saved_coverage_s(), time_ms / 1000 * is_plausible)
 
     def list_active_series(self, partitions: list[Partition]) -> list[SeriesTimes]:
         return [
@@ -212,6 +212,8 @@ class EventTimeTracker:
         """unread are those of partitions that still have a backlog."""
         for partition in unread:
             self.series_times[partition.series].activity.active_epoch = self._epoch
+            if not (self._source.merges_by_event_time or partition.min_arrival_time_ms) and partition.save_polls():
+                self._unsaved[partition.index] = partition
         for series, partition in self._read_ahead.items():
             if self.series_times[series].find_pending_jump_ms():
                 self._unsaved[partition.index] = partition

@@ -12,6 +12,8 @@ from streamscale.protocol.worker import NO_WATERMARK_MS
 from streamscale.records.ordering import MERGE_RANK_BITS
 
 _MAX_POLL_COUNT = 512
+# Checkpoints store a sample of the polls of a backlog that is older than this interval.
+_MAX_SAVED_POLL_COUNT, _SAVE_INTERVAL_S = 24, 1.0
 # The share of rejected records is that of about this many records.
 _RECENT_RECORD_COUNT = 100
 _MIN_REJECTED_COUNT = 10
@@ -25,6 +27,7 @@ class _StoredState(msgspec.Struct, array_like=True):
     series_state: SeriesState | None = None
     lagging_since_ms: int = 0
     has_steady_lag: bool = False
+    saved_polls: list[tuple[int, float]] = []
 
 
 class Partition(msgspec.Struct, array_like=True):
@@ -53,6 +56,7 @@ class Partition(msgspec.Struct, array_like=True):
     # Every record that arrived before this Unix time is read; 0 if no such time is known.
     covered_at_s: float = 0.0
     unread_polls: list[tuple[int, float]] = []  # (end offset, Unix time), oldest first
+    saved_polls: list[tuple[int, float]] = []  # a sample of those, which may be from earlier attempts
     recent_count: float = 0.0
     recent_rejected_count: float = 0.0
     min_arrival_time_ms: int = 0  # see SourceBatch.min_arrival_times_ms
@@ -82,9 +86,24 @@ class Partition(msgspec.Struct, array_like=True):
             self.unread_polls.clear()
         else:
             self.unread_polls.append((end_offset, time_s))
-            if len(self.unread_polls) > _MAX_POLL_COUNT:
-                step_s = 2 * abs(time_s - self.unread_polls[0][1]) / _MAX_POLL_COUNT or 1.0
-                self.unread_polls = list({poll[1] // step_s: poll for poll in self.unread_polls}.values())
+            self.unread_polls = _sample_polls(self.unread_polls, _MAX_POLL_COUNT)
+
+    def save_polls(self) -> bool:
+        """Return whether saved_polls has changed."""
+        if not self.unread_polls or self.offset is None:
+            return False
+        polls, latest = [poll for poll in self.saved_polls if poll[0] > self.offset], self.unread_polls[-1]
+        if latest[1] < (polls[-1] if polls else self.unread_polls[0])[1] + _SAVE_INTERVAL_S:
+            return False
+        last_read = [poll for poll in self.saved_polls if poll[0] <= self.offset][-1:]
+        self.saved_polls = last_read + _sample_polls(
+            [*polls, latest] if polls else self.unread_polls, _MAX_SAVED_POLL_COUNT
+        )
+        return True
+
+    def find_saved_coverage_s(self) -> float:
+        """Like covered_at_s, for a backlog that an earlier attempt saw arrive."""
+        return max([time_s for end_offset, time_s in self.saved_polls if end_offset <= (self.offset or 0)], default=0.0)
 
     def advance_offset(self, offset: int) -> None:
         self.offset = offset
@@ -102,6 +121,14 @@ class Partition(msgspec.Struct, array_like=True):
 
     def is_mostly_rejected(self) -> bool:
         return self.recent_rejected_count >= _MIN_REJECTED_COUNT and self.recent_rejected_count > self.recent_count / 2
+
+
+def _sample_polls(polls: list[tuple[int, float]], max_count: int) -> list[tuple[int, float]]:
+    """Return polls or, if there are over max_count, about half as many at even intervals."""
+    if len(polls) <= max_count:
+        return polls
+    step_s = 2 * abs(polls[-1][1] - polls[0][1]) / max_count or 1.0
+    return list({poll[1] // step_s: poll for poll in polls}.values())
 
 
 def restore_series_state(partitions: Sequence[Partition]) -> SeriesState:

@@ -255,8 +255,12 @@ class StateStore(StateAccess):
             self._steps.run_task(self._drop_tasks.pop(0))
         self._owned |= (borrowed := self._loans.borrow_key_groups(loan, lender, self._writer))
         if copies_values:
-            self._loan_downloader.add_key_groups(borrowed)
-            self._wake()
+            self.copy_borrowed_values(borrowed)
+
+    def copy_borrowed_values(self, key_groups: KeyGroupMask) -> None:
+        """Have poll() download the values of key_groups that are still at their lenders. A restore ends that."""
+        self._loan_downloader.add_key_groups(key_groups)
+        self._wake()
 
     def replace_lender(self, lender: Lender) -> None:
         """Call it for each lender of the loans that a restore has continued."""

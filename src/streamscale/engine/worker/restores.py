@@ -23,3 +23,5 @@ def restore_store(environment: WorkerEnvironment, deploy: Deploy, plan: WorkerPl
         for subtask in set(owners[borrowed].tolist()):
             address = plan.addresses[slots[subtask]]
             store.replace_lender(environment.create_lender(deploy.attempt, address, operator_index))
+            if not owned.any():  # It is an added subtask of an interim assignment.
+                store.copy_borrowed_values(borrowed & (owners == subtask))

@@ -65,10 +65,11 @@ class RetryPolicy:
         missing_nodes = {node_id for node_id in node_ids if node_id not in context.nodes}
         if now_s < self.retry_at_s or (missing_nodes and context.nodes.liveness.is_in_grace_period(now_s)):
             return None
-        # No attempt can start on a silent node, and nodes that fail together are declared lost one after another.
-        if not node_ids.isdisjoint(context.nodes.liveness.get_unanswered_suspects()):
-            return None
         avoided_nodes = self.select_avoided_nodes(now_s)
+        # No attempt can start on a silent node, and nodes that fail together are declared lost one after another.
+        # The job leaves one that its peers cannot reach whatever the verdict, which can take seconds on a noisy host.
+        if not node_ids.isdisjoint(context.nodes.liveness.get_unanswered_suspects() - avoided_nodes):
+            return None
         # The job uses these only if it fits nowhere else.
         unreliable_nodes = context.nodes.vacating_ids | (context.nodes.flaps.get_flapping_nodes(now_s) - node_ids)
         excluded_nodes = missing_nodes | avoided_nodes | unreliable_nodes | self._refusal_counts.keys()

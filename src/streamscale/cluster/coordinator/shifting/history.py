@@ -24,12 +24,11 @@ class ShiftHistory(NamedTuple):
     ) -> Holders:
         """Return the holders in target if each loan continues that has not moved since last_move_epoch.
 
-        Its owner must stay the same, and both workers must be survivors. An empty borrower would not resume the
-        download that a later rescale relies on, so its loans end.
+        Its owner must stay the same, and both workers must be survivors.
         """
         loans, indexes = self.loans[group], index_workers(target.placement[group])
         slots = index_workers(self.assignment.placement[group])
         workers = np.array([indexes.get(slot, NO_WORKER) if slot in survivors else NO_WORKER for slot in slots])
         owners, holders = get_owning_workers(target, group), workers[loans.holders]
-        is_continued = (workers[loans.owners] == owners) & (holders != NO_WORKER) & ~loans.is_empty[loans.holders]
+        is_continued = (workers[loans.owners] == owners) & (holders != NO_WORKER)
         return np.where(is_continued & (loans.moved_epochs <= last_move_epoch), holders, owners).astype(np.uint16)
