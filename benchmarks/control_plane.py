@@ -5,8 +5,8 @@ From the repository root, with etcd on PATH:
     python -m benchmarks.control_plane --jobs 4000 --coordinators 4 --directory /dev/shm/control-plane
 
 There is one node for every 4 medium or 200 small jobs, and the checkpoint store is a directory. All jobs are submitted
-through the API before the first node joins. The run then measures their start, a steady period, and the loss of the
-leading controller, of a coordinator and of some nodes.
+through the API before the first node joins. The run then measures their start, a steady period, further submissions,
+a leading controller at half speed, and the loss of that controller, of a coordinator and of some nodes.
 """
 
 import argparse
@@ -54,6 +54,8 @@ STARTUP_TIMEOUT_S = 600
 CLIENT_COUNT = 8
 READER_COUNT = 8
 LOST_JOB_COUNT = 40
+ADDED_JOB_FRACTION = 0.1
+THROTTLE_INTERVAL_S = 0.01
 WARMUP_S = 20
 FAULT_DURATION_S = 15
 REQUEST_LOG_VARIABLE = "STORE_REQUEST_LOG"  # see request_counting/sitecustomize.py
@@ -85,7 +87,7 @@ def start_agents(stack, cluster, fleet, node_count):
     return processes
 
 
-def submit_jobs(client, fleet, job_count):
+def submit_jobs(client, fleet, job_count, prefix="job"):
     graph, fractions = lightweight_agents.GRAPH, fleet.busy_fractions
     demand = {
         name: GroupDemand(1, sum(fractions[operator] for operator in group.operators) / TARGET_UTILIZATION)
@@ -94,11 +96,11 @@ def submit_jobs(client, fleet, job_count):
     settings = JobSettings(target_utilization=TARGET_UTILIZATION)
     request = SubmitRequest(graph=graph, program=JobProgram("job.py", ""), settings=settings, initial_demand=demand)
     # Equal jobs are placed by name. Shuffled, the jobs of a node belong to different coordinators, as in a real fleet.
-    names = [f"job-{index}" for index in random.Random(0).sample(range(job_count), job_count)]
+    names = [f"{prefix}-{index}" for index in random.Random(0).sample(range(job_count), job_count)]
     started_s = time.time()
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         list(executor.map(client.submit_job, names, itertools.repeat(request)))
-    print(f"{job_count} jobs submitted in {time.time() - started_s:.0f} s", flush=True)
+    print(f"{job_count} jobs submitted at {job_count / (time.time() - started_s):.0f} a second", flush=True)
 
 
 def wait_until_running(client, job_count):
@@ -189,6 +191,38 @@ def measure_steady_period(cluster, client, etcd, roles, duration_s):
         print(f"{role}: {core_count:.2f} cores ({cpu_time}), {memory_bytes >> 20} MiB", flush=True)
 
 
+def measure_added_jobs(client, fleet, job_count):
+    added_count = int(ADDED_JOB_FRACTION * job_count)
+    submit_jobs(client, fleet, added_count, "added")
+    wait_until_running(client, job_count + added_count)
+
+
+def measure_half_speed(client, leader, duration_s):
+    """The leader is suspended for every other THROTTLE_INTERVAL_S, while a dashboard refreshes."""
+    process, deadline_s = psutil.Process(leader.get_pid()), time.time() + duration_s
+
+    def throttle_leader():
+        while time.time() < deadline_s:
+            for change_state in (process.suspend, process.resume):
+                change_state()
+                time.sleep(THROTTLE_INTERVAL_S)
+
+    evaluation_ages_s, durations_s = [], []
+    with ThreadPoolExecutor(1) as executor:
+        throttling = executor.submit(throttle_leader)
+        while not throttling.done():
+            evaluation_ages_s.append(client.get_cluster_status().max_evaluation_age_s)
+            durations_s.append(timeit.timeit(partial(refresh_dashboard, client), number=1))
+            time.sleep(2)
+        throttling.result()
+    print(f"half speed: at most {max(evaluation_ages_s):.1f} s without an evaluation,", end=" ")
+    print(f"and {max(durations_s):.2f} s for a dashboard refresh", flush=True)
+
+
+def count_terms(cluster):
+    return sum(path.read_text().count("became the leader") for path in cluster.directory.logs.glob("controller*"))
+
+
 def kill_and_wait(process):
     process.kill()
     time.sleep(FAULT_DURATION_S)
@@ -235,6 +269,7 @@ def main():
     parser.add_argument("--job-size", choices=lightweight_agents.FLEETS, default="medium")
     parser.add_argument("--coordinators", type=int, default=4, help="at least 2")
     parser.add_argument("--duration-s", type=float, default=60, help="of the steady period")
+    parser.add_argument("--warmup-s", type=float, help="default: until the history entry of each start is stored")
     parser.add_argument("--directory", type=Path, required=True, help="a new directory, which keeps the logs")
     arguments = parser.parse_args()
     fleet = lightweight_agents.FLEETS[arguments.job_size]
@@ -263,13 +298,14 @@ def main():
         submit_jobs(client, fleet, arguments.jobs)
         agents = start_agents(stack, cluster, fleet, node_count)
         wait_until_running(client, arguments.jobs)
-        # The controller first stores the history entry of each job's start.
-        time.sleep(WARMUP_S + arguments.jobs / MAX_HISTORY_WRITES_PER_S)
+        time.sleep(arguments.warmup_s or WARMUP_S + arguments.jobs / MAX_HISTORY_WRITES_PER_S)
         leader_id = client.get_cluster_status().controller_id
         leader = next(process for process in cluster.controllers if process.name == leader_id)
         roles = find_role_processes(cluster, leader, etcd, agents)
         for name, run_period in {
             "steady": lambda: measure_steady_period(cluster, client, etcd, roles, arguments.duration_s),
+            "submissions": lambda: measure_added_jobs(client, fleet, arguments.jobs),
+            "half speed": lambda: measure_half_speed(client, leader, arguments.duration_s),
             "controller killed": lambda: measure_controller_failover(client, leader),
             "coordinator killed": lambda: kill_and_wait(cluster.coordinators[0]),
             "nodes killed": lambda: kill_and_wait(agents[-1]),
@@ -277,6 +313,7 @@ def main():
             started_s = time.time()
             run_period()
             periods[name] = (started_s, time.time())
+            print(f"terms of leaders after {name}: {count_terms(cluster)}", flush=True)
         print(f"job states at the end: {dict(Counter(job.state for job in client.list_jobs()))}")
     store = open_store(cluster.access.store_url)
     print(f"state bundles per node at the end: {len(store.list_objects('state')) / node_count:.0f}")

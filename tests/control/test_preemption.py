@@ -1,16 +1,19 @@
 """Jobs that cannot be scaled down stop for one of a higher priority that cannot start or keep up."""
 
+import itertools
 import random
 
 import pytest
 from msgspec.structs import replace
 
 from streamscale.autoscaler.settings import PRIORITIES, JobSettings
+from streamscale.control.loop import ControlLoop
 from streamscale.control.preemption import CHECK_INTERVAL_S, MIN_WAIT_S, TIMEOUT_S
 from streamscale.graph.assignment import Slot
 from tests.support.fake_cluster import CAPACITY, STARTUP_S, FakeCluster
 
 SETTLING_S = int(STARTUP_S + MIN_WAIT_S + 10 * CHECK_INTERVAL_S)
+SIZES = [{"slots": 0.01, "worker_memory_bytes": CAPACITY.memory_bytes // 4}, {"slots": 0.5}]
 
 
 def submit_job(cluster, name, priority, slots, parallelism=1, is_tolerant=False, **view_fields):
@@ -118,8 +121,78 @@ def test_teams_quota_stops_only_its_own_jobs_and_holds_afterwards():
     assert len(cluster.preempted) == 1 and list_waiting_jobs(cluster) == set(cluster.preempted) < {"ads.a", "ads.b"}
 
 
+class UnreliableCluster(FakeCluster):
+    """A third of the requests to stop a job are not written, and a stop takes a random time."""
+
+    def __init__(self, generator, size):
+        super().__init__(max_nodes=2)
+        self._generator, self._size = generator, size
+        self.get_stop_delay_s = lambda: generator.randrange(10)
+
+    def replace_controller(self):
+        self.loop = ControlLoop(self.loop.settings)
+        for name, view in list(self.views.items()):
+            submit_job(self, name, view.settings.priority, **self._size)
+            self.set_view(view)
+
+    def lose_node(self):
+        if not self.nodes:
+            return
+        del self.nodes[node_id := self._generator.choice(sorted(self.nodes))]
+        for name, view in self.views.items():
+            if view.placement and self.get_slots(name)[0].node_id == node_id:
+                self.set_view(view, placement=None, generation=view.generation + 1)
+                self._stop_times_s.pop(name, None)
+
+    def delete_job(self):
+        del self.views[name := self._generator.choice(sorted(self.views))]
+        self._stop_times_s.pop(name, None)
+        self.loop.remove_job(name)
+
+    def change_priority(self):
+        view = self.views[self._generator.choice(sorted(self.views))]
+        self.set_view(view, settings=JobSettings(priority=self._generator.choice(PRIORITIES)))
+
+    def _apply_preemptions(self, plan, now_s):
+        moved_names = {action.job for action in plan.rescales}
+        for name, favored_name in plan.preempted_jobs.items():
+            assert get_priority_index(self, name) > get_priority_index(self, favored_name) and name not in moved_names
+        written = {name: other for name, other in plan.preempted_jobs.items() if self._generator.random() > 1 / 3}
+        super()._apply_preemptions(replace(plan, preempted_jobs=written), now_s)
+
+
+def get_priority_index(cluster, name):
+    return PRIORITIES.index(cluster.views[name].settings.priority)
+
+
+def assert_settles_by_priority(cluster, settling_s):
+    cluster.run_cycles(settling_s)
+    preempted_count = len(cluster.preempted)
+    cluster.run_cycles(2 * int(TIMEOUT_S))
+    indexes = {name: get_priority_index(cluster, name) for name in cluster.views}
+    running_indexes = [indexes[name] for name in indexes.keys() - list_waiting_jobs(cluster)]
+    assert not cluster.errors and len(cluster.preempted) == preempted_count
+    # A job of the highest priority starts even without free slots.
+    assert len(running_indexes) >= 8 and sorted(running_indexes) == sorted(indexes.values())[: len(running_indexes)]
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("size", SIZES)
+def test_fleet_settles_by_priority_after_interleaved_faults(seed, size):
+    cluster = UnreliableCluster(generator := random.Random(seed), size)
+    faults = [cluster.replace_controller, cluster.lose_node, cluster.delete_job, cluster.change_priority]
+    for index in itertools.count():
+        submit_job(cluster, f"job-{index}", generator.choice(PRIORITIES), **size)
+        cluster.run_cycles(generator.randrange(25))
+        generator.choice(faults)()
+        cluster.run_cycles(generator.randrange(5))
+        if len(cluster.views) == 14:
+            break
+    assert_settles_by_priority(cluster, 8 * int(TIMEOUT_S))
+
+
 @pytest.mark.parametrize("seed", range(10))
-@pytest.mark.parametrize("size", [{"slots": 0.01, "worker_memory_bytes": CAPACITY.memory_bytes // 4}, {"slots": 0.5}])
+@pytest.mark.parametrize("size", SIZES)
 def test_fleet_settles_with_no_job_waiting_behind_a_lower_priority(seed, size):
     """Jobs arrive in a random order, and take a random time to stop. All are of one size, so any can replace any."""
     generator, cluster = random.Random(seed), FakeCluster(max_nodes=2)
@@ -127,11 +200,4 @@ def test_fleet_settles_with_no_job_waiting_behind_a_lower_priority(seed, size):
     for index in range(14):
         submit_job(cluster, f"job-{index}", generator.choice(PRIORITIES), **size)
         cluster.run_cycles(generator.randrange(12))
-    cluster.run_cycles(2 * int(TIMEOUT_S))
-    preempted_count = len(cluster.preempted)
-    cluster.run_cycles(2 * int(TIMEOUT_S))
-    indexes = {name: PRIORITIES.index(view.settings.priority) for name, view in cluster.views.items()}
-    running_indexes = [indexes[name] for name in indexes.keys() - list_waiting_jobs(cluster)]
-    assert not cluster.errors and len(cluster.preempted) == preempted_count
-    # A job of the highest priority starts even without free slots.
-    assert len(running_indexes) >= 8 and sorted(running_indexes) == sorted(indexes.values())[: len(running_indexes)]
+    assert_settles_by_priority(cluster, 2 * int(TIMEOUT_S))

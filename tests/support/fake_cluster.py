@@ -28,6 +28,7 @@ class FakeCluster:
         self.hung_node_ids, self.aborts_rescales = set(), False
         self.refusing_node_ids = set()
         self.is_catching_up = False
+        self.yield_control = lambda: None
         self.preempted, self.get_stop_delay_s, self._stop_times_s = [], lambda: 0, {}
 
     def submit_job(self, name, parallelism, reserved_slots, state_bytes=0):
@@ -75,7 +76,7 @@ class FakeCluster:
             self._run_cycle(self.now_s + 0.5)  # The controller also plans between evaluations.
 
     def _run_cycle(self, now_s):
-        plan = self.loop.plan_cycle(list(self.nodes.values()), now_s)
+        plan = self.loop.plan_cycle(list(self.nodes.values()), now_s, yield_control=self.yield_control)
         used_ids = {
             slot.node_id for name, view in self.views.items() if view.placement for slot in self.get_slots(name)
         }

@@ -2,7 +2,7 @@
 
 import math
 import traceback
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cached_property
 from typing import NamedTuple
@@ -78,7 +78,10 @@ class Cycle:
         errors: dict[str, str],
         now_s: float,
         max_start_count: float,
+        yield_during_search: Callable[[str], None] = lambda _: None,
     ) -> None:
+        """yield_during_search takes the name of the job being placed. Other jobs' decisions can change in it."""
+        self.yield_during_search = yield_during_search
         self.settings, self.ledger, self.jobs, self.errors, self.now_s = settings, ledger, jobs, errors, now_s
         self.accepted: dict[str, PlacedMove] = {}
         self.pending: dict[str, PlacedMove] = {}

@@ -1,7 +1,7 @@
 """The control loop: views of jobs and nodes go in, a plan comes out. It reads no clock and does no I/O."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 import msgspec
 
@@ -50,6 +50,8 @@ class ControlLoop:
         self._node_capacity = settings.node_capacity  # that the jobs' environments were built with
         self._max_nodes = settings.max_nodes  # of the last cycle
         self._ledger = Ledger()
+        # By node ID, as of the end of the last cycle. During one, the ledger has tentative footprints.
+        self._workers_per_slot: dict[str, float] = {}
         self._surplus = SurplusObserver()
         self._resizer = Resizer()
         self._pending_moves = PendingMoves()
@@ -64,6 +66,7 @@ class ControlLoop:
         self._terminating_node_ids: set[str] = set()
         self.provisioner = Provisioner()
         self._plan = CyclePlan()
+        self.planned_jobs: set[str] = set()  # the latest cycle depends on their decisions
         self._changed_jobs: set[str] = set()  # their footprints in the ledger are out of date
         self._jobs_on_unknown_nodes: set[str] = set()
         self._jobs_on_suspect_nodes: set[str] = set()
@@ -162,14 +165,31 @@ class ControlLoop:
                 self._resizer.end_back_off(job)
                 self._record_outcome(name, Outcome.from_decision(job.decision))
 
-    def plan_cycle(self, nodes: Sequence[NodeView], now_s: float, max_start_count: float = math.inf) -> CyclePlan:
+    def plan_cycle(
+        self,
+        nodes: Sequence[NodeView],
+        now_s: float,
+        max_start_count: float = math.inf,
+        yield_control: Callable[[], None] = lambda: None,
+    ) -> CyclePlan:
         """Return what to do now. nodes lists every node that is ready or requested.
 
         At most max_start_count pending jobs are started or given capacity. While others remain, no node is released.
+        yield_control is called between the steps of the cycle. It may call evaluate_job for jobs not in planned_jobs.
         """
+
+        def yield_during_search(name: str) -> None:
+            self.planned_jobs.add(name)
+            yield_control()
+
+        def create_cycle() -> Cycle:
+            self._update_footprints(yield_control)
+            return Cycle(self.settings, self._ledger, self.jobs, errors, now_s, max_start_count, yield_during_search)
+
+        plan, errors, self.planned_jobs = self._plan, self._plan.errors, set()
         self._update_ledger(nodes, now_s)
-        plan = self._plan
-        cycle = Cycle(self.settings, self._ledger, self.jobs, plan.errors, now_s, max_start_count)
+        cycle = create_cycle()
+        self._saturated_nodes.update_ledger(now_s)
         ready_slots = sum([each.capacity.slot_count for each in nodes if each.is_ready and not each.is_draining])
         if self.grants.update_capacity(self.settings, ready_slots):
             self._pending_moves.discard_moves()
@@ -179,8 +199,7 @@ class ControlLoop:
             # A partial rescale or a migration would be in flight when the slots become free.
             cycle.discard_moves()
             self._pending_moves.discard_moves()
-            self._update_footprints()
-            cycle = Cycle(self.settings, self._ledger, self.jobs, plan.errors, now_s, max_start_count)
+            cycle = create_cycle()
             refusals = self._plan_moves(cycle)
         billed_node_ids = {node.node_id for node in nodes if now_s >= node.requested_at_s + self.settings.min_billing_s}
         releasable_node_ids = set() if cycle.deferred_starts or cycle.has_postponed_search else billed_node_ids
@@ -199,6 +218,9 @@ class ControlLoop:
         self._withdraw_moves(now_s)
         self._collect_actions(cycle, refusals)
         self.provisioner.plan_nodes(cycle, releasable_node_ids, plan)
+        self._workers_per_slot = {
+            key: node.total.worker_count / node.capacity.slot_count for key, node in self._ledger.nodes.items()
+        }
         self._plan = CyclePlan()
         return plan
 
@@ -225,8 +247,7 @@ class ControlLoop:
         return msgspec.structs.replace(metrics, speed_variation=variation, has_stragglers=has_stragglers)
 
     def _get_workers_per_slot(self, node_id: str) -> float:
-        node = self._ledger.nodes.get(node_id)
-        return node.total.worker_count / node.capacity.slot_count if node else 1.0
+        return self._workers_per_slot.get(node_id, 1.0)
 
     def _create_job(self, view: JobView, saved_state: bytes | None) -> ManagedJob:
         """A saved state can be learned again, so one that cannot be loaded is reported and ignored."""
@@ -291,13 +312,12 @@ class ControlLoop:
         ledger.set_stragglers(self._stragglers.update_speeds(now_s))
         ledger.fluctuating_node_ids = self.node_speeds.list_fluctuating_nodes()
         self._changed_jobs |= ledger.set_speeds(self.node_speeds.get_planning_speeds())
-        self._update_footprints()
-        self._saturated_nodes.update_ledger(now_s)
 
-    def _update_footprints(self) -> None:
-        ledger = self._ledger
-        self._jobs_on_unknown_nodes -= self._changed_jobs
-        for name in sorted(self._changed_jobs):
+    def _update_footprints(self, yield_control: Callable[[], None]) -> None:
+        ledger, names, self._changed_jobs = self._ledger, self._changed_jobs, set()
+        self._jobs_on_unknown_nodes -= names
+        for name in sorted(names):
+            yield_control()
             with isolate_errors(name, self._plan.errors):
                 job = self.jobs[name]
                 job.update_environment(self._build_environment(job.view))
@@ -307,7 +327,6 @@ class ControlLoop:
                     self._jobs_on_unknown_nodes.add(name)
                 self._overloads.update_load(job)
                 self._lost_workers.update_job(job)
-        self._changed_jobs.clear()
 
     def _plan_moves(self, cycle: Cycle) -> dict[str, RefusalReason]:
         """Give out capacity by priority: staying fresh comes before draining a backlog."""
@@ -319,6 +338,7 @@ class ControlLoop:
         jobs = sorted((self.jobs[name] for name in names), key=get_queue_position)
         jobs = self.grants.admit_jobs(jobs, cycle)
         self._resizing_jobs = {job.view.name for job in jobs if needs_resizing(job)}
+        self.planned_jobs.update(cycle.accepted, cycle.pending, [job.view.name for job in jobs])
         jobs = [job for job in jobs if not (self._overloads.must_shed_load(job) and job.is_scaling_down)]
         jobs = [job for job in jobs if job.view.name not in held_jobs and job.view.name not in cycle.accepted]
         refusals: dict[str, RefusalReason] = {}

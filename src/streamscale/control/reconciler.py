@@ -60,8 +60,10 @@ def has_placement(cycle: Cycle, move: Move, may_wait: bool) -> bool:
 
 def _iterate_move_candidates(cycle: Cycle, move: Move, may_wait: bool) -> Iterator[Candidate]:
     """Two subtasks of one group share a worker only to relieve an overload, or if move may overcommit and must."""
+    cycle.yield_during_search(move.job.view.name)
     options, has_candidate, sharing = _build_options(cycle, move, may_wait), False, []
     for candidate in iterate_candidates(cycle.ledger, move.demand, move.job.current, options):
+        cycle.yield_during_search(move.job.view.name)
         if move.cause == "overload" or not has_repeated_slot(candidate.weighted.placement):
             has_candidate = True
             yield candidate
@@ -79,11 +81,9 @@ def _iterate_move_candidates(cycle: Cycle, move: Move, may_wait: bool) -> Iterat
 def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bool) -> float | None:
     """Return the slot seconds that the move gains within horizon_s, or None if it has no placement."""
     job, ledger, is_required = move.job, cycle.ledger, horizon_s == math.inf
-    current = job.current
-    objective = job.build_objective(move.demand, ledger.speeds)
-    candidates = list(_iterate_move_candidates(cycle, move, may_wait))
-    if not candidates:
+    if not (candidates := list(_iterate_move_candidates(cycle, move, may_wait))):
         return None
+    current, objective = job.current, job.build_objective(move.demand, ledger.speeds)
 
     def price_second(candidate: Candidate) -> float:
         return candidate.held_slots + objective.price_overload(candidate.peak_load)

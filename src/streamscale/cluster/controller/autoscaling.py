@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from functools import partial
 
 import structlog
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from streamscale.checkpoint.manifest import SubtaskLoad
 from streamscale.cluster.api import JobStatus, TimelinePoint
 from streamscale.cluster.controller.archive import FLEET_NAME, Archive
 from streamscale.cluster.controller.capacity_limits import describe_pending_job
+from streamscale.cluster.controller.interleaving import Interleaver
 from streamscale.cluster.controller.job_changes import satisfies_bounds
 from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.nodes import NodeManager
@@ -26,7 +28,7 @@ from streamscale.cluster.decision_history import create_entry, describe_decision
 from streamscale.cluster.metadata.base import MAX_VALUE_BYTES
 from streamscale.cluster.records import JobRecord, RescaleRequest, encode_record, get_bounds
 from streamscale.cluster.time_slices import iterate_in_time_slices
-from streamscale.control.actions import PlacementAction
+from streamscale.control.actions import CyclePlan, PlacementAction
 from streamscale.control.cycle import isolate_errors
 from streamscale.control.loop import ControlLoop
 from streamscale.errors import InvalidInputError
@@ -56,6 +58,7 @@ class AutoscalingDriver:
         self._archive = archive
         self._store = store
         self._tasks = tasks
+        self._interleaver = Interleaver(self._evaluate_named_job, self._must_defer_evaluation, tasks)
         self._pending_write_count = 0
         self._logged_speeds: dict[str, float] = {}
         self._errors: dict[str, str] = {}
@@ -105,6 +108,10 @@ class AutoscalingDriver:
                 record = self._archive.records[name]
                 record.demand, record.policy_state = managed.demand, managed.autoscaler.export_state()
 
+    def request_evaluation(self, job: TrackedJob) -> None:
+        """Call evaluate_job now or, during a cycle, as soon as that allows."""
+        self._interleaver.request_evaluation(job.name)
+
     def evaluate_job(self, job: TrackedJob, now_s: float) -> None:
         job.evaluated_at_s = now_s
         with isolate_errors(job.name, self._errors):
@@ -136,7 +143,7 @@ class AutoscalingDriver:
         return bool(self._table.changed_names) or self.loop.has_pending_resizes
 
     async def run_cycle(self) -> None:
-        """Plan and apply one cycle. evaluate_job must not be called until it returns."""
+        """Plan and apply one cycle. Until it returns, jobs are evaluated only through request_evaluation."""
         async for name in iterate_in_time_slices(list(self._table.changed_names)):
             with isolate_errors(name, self._errors):
                 self._update_view(self._table.jobs[name], time.time())
@@ -147,8 +154,11 @@ class AutoscalingDriver:
         self._nodes.reconcile_nodes(used_node_ids, now_s)
         self.loop.settings = self._nodes.get_cluster_settings()
         max_start_count = MAX_PENDING_WRITES - self._pending_write_count
-        # Planning for a full cluster can take seconds, which must delay neither the API nor the lease's renewal.
-        plan = await asyncio.to_thread(self.loop.plan_cycle, self._nodes.get_views(), now_s, max_start_count)
+        plan_cycle = partial(self.loop.plan_cycle, self._nodes.get_views(), now_s, max_start_count)
+        async with self._interleaver.run_cycle(plan_cycle) as plan:
+            await self._apply_plan(plan, used_node_ids, now_s)
+
+    async def _apply_plan(self, plan: CyclePlan, used_node_ids: set[str], now_s: float) -> None:
         async for name, outcome in iterate_in_time_slices(plan.decisions):
             with isolate_errors(name, self._errors):
                 self._record_decision(self._table.jobs[name], outcome.build_report())
@@ -168,6 +178,15 @@ class AutoscalingDriver:
             self.error_count += 1
             logger.error("job evaluation failed", job=name, traceback=traceback)
         self._errors.clear()
+
+    def _evaluate_named_job(self, name: str) -> None:
+        if job := self._table.jobs.get(name):
+            self.evaluate_job(job, time.time())
+
+    def _must_defer_evaluation(self, name: str) -> bool:
+        """No view may change during a cycle."""
+        job = self._table.jobs.get(name)
+        return not job or name in self.loop.planned_jobs or not self._is_view_current(job, time.time())
 
     def _is_view_current(self, job: TrackedJob, now_s: float) -> bool:
         """Return True only for a measured job that has been running unchanged."""

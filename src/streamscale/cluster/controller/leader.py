@@ -94,7 +94,7 @@ class Leader:
         self.external = ExternalJobs(term, self.archive)
         self.saving_basis = SavingBasis()
         self.team_usage: dict[str, TeamUsage] = {}
-        self._loop_lock = asyncio.Lock()
+        self._cycle_lock = asyncio.Lock()  # no job is removed or exported during a cycle
         self._may_have_orphans = True
         self._deleted_records: dict[str, JobRecord | None] = {}  # of the jobs whose code or history is still stored
 
@@ -136,15 +136,13 @@ class Leader:
             async for job in iterate_in_time_slices(jobs, interval_s):
                 age_s = abs(time.time() - job.evaluated_at_s)  # the clock can be set back
                 if age_s >= IDLE_EVALUATION_INTERVAL_S or job.has_new_metrics:
-                    async with self._loop_lock:
-                        if job.name in self.table.jobs:
-                            self.driver.evaluate_job(job, time.time())
+                    self.driver.request_evaluation(job)
             await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _plan_cycles(self) -> None:
         durations_s = deque[float](maxlen=PLANNING_PAUSE_CYCLE_COUNT)
         while True:
-            async with self._loop_lock:
+            async with self._cycle_lock:
                 started_s = time.monotonic()
                 self.driver.loop.grants.team_quotas = self.teams.slot_quotas
                 await self.driver.run_cycle()
@@ -210,7 +208,7 @@ class Leader:
 
     async def _remove_deleted_jobs(self) -> None:
         for name in await self.table.find_deleted_names():
-            async with self._loop_lock:
+            async with self._cycle_lock:
                 if (removed := self.table.jobs[name].record).desired_state == "deleted":
                     self._deleted_records[name] = removed
                 else:
@@ -253,7 +251,7 @@ class Leader:
                 (self.archive.unsaved_names, MAX_HISTORY_WRITES_PER_S),
             ):
                 selected.update(sorted(candidates, key=lambda name: saved_at_s.get(name, 0.0))[:limit])
-            async with self._loop_lock:
+            async with self._cycle_lock:
                 self.archive.records[FLEET_NAME].spare_sizer = self.driver.loop.provisioner.spare_pool.sizer
                 self.archive.records[FLEET_NAME].node_speeds = self.driver.loop.node_speeds.export_speeds()
                 for name in selected:
