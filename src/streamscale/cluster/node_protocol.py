@@ -63,9 +63,10 @@ class SetWorkers(JobCommand):
     # Answered by WorkersSet. With 0 there is no reply and no refusal, and no worker is started or
     # replaced: the command only stops unlisted workers and records the reservations of the others.
     request_id: int = 0
-    # True if the job cannot run without these workers, as in a recovery. They do not wait for other jobs' epochs.
+    # True if the job cannot run without these workers, as in a recovery.
     is_required: bool = False
     outline: GraphOutline | None = None  # of the graph that was submitted with program
+    is_relief: bool = False  # see RescaleRequest. Such workers, and required ones, start before others.
 
 
 class Relay(JobCommand):

@@ -6,6 +6,7 @@ import os
 import signal
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import psutil
@@ -172,17 +173,20 @@ async def test_required_workers_of_a_crowded_node_start_one_at_a_time(start_agen
     assert starting_counts == [1, 1, 1]
 
 
-@pytest.mark.xfail(
-    reason="A lost node with hundreds of jobs delays the jobs of other nodes", raises=AssertionError, strict=True
-)
-async def test_restart_on_a_crowded_node_yields_to_the_queued_epochs_of_other_jobs(start_agent, monkeypatch):
-    """scenarios/1000-jobs.toml shows the effect on real processes."""
+@pytest.mark.parametrize(("is_required", "method"), [(True, "has_overdue_epochs"), (False, "has_waiting_epochs")])
+async def test_start_on_a_crowded_node_yields_to_the_epochs_of_other_jobs(
+    start_agent, monkeypatch, is_required, method
+):
     monkeypatch.setattr("streamscale.cluster.agent.node.CROWDED_WORKERS_PER_SLOT", 0)
-    queries = []
-    monkeypatch.setattr("streamscale.cluster.agent.node.EpochQueue.has_waiting_epochs", lambda _: queries.append(1))
+    monkeypatch.setattr("streamscale.cluster.agent.start_pacer.MAX_START_INTERVAL_S", 3600)
+    has_epochs = mock.Mock(return_value=True)
+    monkeypatch.setattr(f"streamscale.cluster.agent.node.EpochQueue.{method}", has_epochs)
     async with start_agent(size=NodeSize(slot_count=1)) as coordinator:
-        await asyncio.gather(*(coordinator.set_workers(name, overcommit=True) for name in "abc"))
-    assert queries
+        reply = asyncio.create_task(coordinator.set_workers("job", overcommit=is_required))
+        await wait_until_async(lambda: has_epochs.call_count > 3)
+        assert not reply.done()
+        has_epochs.return_value = False
+        assert (await reply).addresses
 
 
 async def test_only_an_empty_node_is_released(start_agent):

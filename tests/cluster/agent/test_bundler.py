@@ -110,10 +110,17 @@ async def test_checkpoints_that_start_at_any_time_share_bundles():
 
 
 @pytest.mark.parametrize(
-    ("start_delay_s", "finish_s", "expected_due_s"),
-    [(0.6, 0.7, 0.8), (0.85, 0.9, 1.8), (2.1, 2.2, 2.8), (0, 0.9, 1.15)],
+    ("start_delay_s", "finish_s", "deadline_s", "expected_due_s"),
+    [
+        (0.6, 0.7, 9, 0.8),
+        (0.85, 0.9, 9, 1.8),
+        (2.1, 2.2, 9, 2.8),
+        (0, 0.9, 9, 1.15),
+        (0.85, 0.9, 1.3, 1.3),
+        (2.1, 2.2, 1.3, 2.45),
+    ],
 )
-async def test_epoch_that_waited_in_the_queue_joins_a_later_tick(start_delay_s, finish_s, expected_due_s):
+async def test_epoch_that_waited_in_the_queue_joins_a_later_tick(start_delay_s, finish_s, deadline_s, expected_due_s):
     tasks = mock.Mock()
     node_bundler = bundler.Bundler(mock.Mock(), tasks, mock.Mock(), lambda *_: True)
     loop = node_bundler._loop = mock.Mock()
@@ -123,7 +130,8 @@ async def test_epoch_that_waited_in_the_queue_joins_a_later_tick(start_delay_s, 
             node_bundler.expect_checkpoint(f"job-{index}", 0, tick_s)
     loop.time.return_value += finish_s
     segments = [(SegmentInfo("count", 0, 1, b""), b"rows")]
-    node_bundler.add_event("job-0", 0, EpochDone(1, 100, pending_segments=segments, start_delay_s=start_delay_s))
+    event = EpochDone(1, 100, pending_segments=segments, start_delay_s=start_delay_s)
+    node_bundler.add_event("job-0", 0, event, 100 + deadline_s)
     assert loop.call_at.call_args.args[0] == pytest.approx(100 + expected_due_s)
     assert not tasks.create_task.called
 

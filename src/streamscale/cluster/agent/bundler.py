@@ -75,8 +75,8 @@ class Bundler:
         self._start_times_s = {key: value for key, value in self._start_times_s.items() if key[:2] != (job, slot_index)}
         self._flush_if_complete()
 
-    def add_event(self, job: str, slot_index: int, event: EpochDone) -> None:
-        """Send event once its pending writes, if any, are stored."""
+    def add_event(self, job: str, slot_index: int, event: EpochDone, deadline_s: float = math.inf) -> None:
+        """Send event once its pending writes, if any, are stored. They wait for their tick only until deadline_s."""
         start_s = self._start_times_s.pop((job, slot_index, event.epoch), self._loop.time())
         if event.pending_segments or event.pending_outputs:
             if can_wait := self._can_wait_for_tick(job, start_s):
@@ -84,7 +84,7 @@ class Bundler:
             if not self._queued:
                 self._queued_tick_s = start_s
             self._has_urgent_write |= not can_wait
-            due_s = start_s + _MAX_TICK_DURATION_S
+            due_s = min(start_s + _MAX_TICK_DURATION_S, max(deadline_s, self._loop.time() + MAX_DELAY_S))
             self._limit_delay(due_s if can_wait and due_s > self._loop.time() else self._loop.time() + MAX_DELAY_S)
             # A deep job has several checkpoints in flight, and the oldest one commits next.
             self._queued_tick_s = min(self._queued_tick_s, start_s)

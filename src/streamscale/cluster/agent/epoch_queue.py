@@ -15,18 +15,23 @@ from dataclasses import dataclass, field
 
 from streamscale.autoscaler.work import OCCUPANCY_WINDOW_S
 from streamscale.cluster.agent.worker_process import WorkerProcess
-from streamscale.protocol.worker import Commit, EpochDone, StartEpoch, WorkerCommand
+from streamscale.protocol.worker import Commit, EpochDone, PollSources, StartEpoch, WorkerCommand
 
 # A worker that is blocked at one of these checks, as on its source, no longer counts as running.
 _CHECK_INTERVAL_S = 0.01
 # Nor does one that still computes after this long, since it is no longer small.
 MAX_TURN_S = 1.0
+# A job's next checkpoint is due StartEpoch.spacing_s after the start of its previous one. The freshness target allows
+# 2 s more. It is overdue if it has not started after the first delay, and should be written after the second.
+MAX_START_DELAY_S, MAX_WRITE_DELAY_S = 0.6, 1.2
 
 
 @dataclass(eq=False)
 class _WorkerState:
     process: WorkerProcess
     checkpoint_number: int = -1  # the sequence number at the start of its latest checkpoint
+    due_s: float = math.inf  # of its next checkpoint
+    write_deadline_s: float = math.inf  # of its latest checkpoint
     queued_epoch: StartEpoch | None = None
     queued_at_s: float = 0.0
     frame: bytes = b""  # of queued_epoch
@@ -51,6 +56,13 @@ class EpochQueue:
 
     def has_waiting_epochs(self) -> bool:
         return bool(self._heap)
+
+    def has_overdue_epochs(self) -> bool:
+        return bool(self._heap) and self._loop.time() > self._heap[0][-1].due_s + MAX_START_DELAY_S
+
+    def get_write_deadline_s(self, process: WorkerProcess) -> float:
+        """Return the time after which the worker's latest checkpoint must not wait for those of other jobs."""
+        return state.write_deadline_s if (state := self._states.get(process)) else math.inf
 
     def get_occupancy(self) -> float:
         """Return GroupWork.node_occupancy."""
@@ -79,8 +91,12 @@ class EpochQueue:
             state.queued_epoch, state.queued_at_s, state.frame = command, self._loop.time(), frame
             heapq.heappush(self._heap, (state.checkpoint_number, next(self._sequence_numbers), command, state))
             self._start_next_epochs()
-        else:
-            process.send_frame(frame)
+            return
+        if state and isinstance(command, PollSources):
+            state.due_s = self._loop.time() + command.spacing_s
+        elif state and isinstance(command, StartEpoch):
+            state.due_s = state.write_deadline_s = math.inf
+        process.send_frame(frame)
 
     def finish_epoch(self, process: WorkerProcess, event: EpochDone) -> None:
         """Set event.start_delay_s, and start the next epoch."""
@@ -124,6 +140,7 @@ class EpochQueue:
         state.total_delay_s += now_s - state.queued_at_s
         if command.is_checkpoint:
             state.checkpoint_number = next(self._sequence_numbers)
+            state.write_deadline_s, state.due_s = state.due_s + MAX_WRITE_DELAY_S, now_s + command.spacing_s
         state.process.send_frame(state.frame)
 
     def _end_unused_turns(self) -> None:

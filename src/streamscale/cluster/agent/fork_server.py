@@ -1,7 +1,7 @@
-"""The process from which workers are forked: python -m streamscale.cluster.agent.fork_server DESCRIPTOR MODULE...
+"""The process from which workers are forked: python -m streamscale.cluster.agent.fork_server DESCRIPTOR STORE MODULE
 
-It imports the modules once and has no threads, so a worker starts in milliseconds and shares their memory.
-The first module provides run_worker. See journal/fork-server.md.
+It imports the modules and opens the store once, and has no threads, so a worker starts in milliseconds and shares
+their memory. MODULE provides run_worker. See journal/fork-server.md.
 """
 
 import faulthandler
@@ -24,7 +24,7 @@ import msgspec
 import numpy.random
 
 from streamscale.cluster.version_sharing import inherit_cluster_version
-from streamscale.engine.worker.config import WorkerConfig
+from streamscale.engine.worker.config import WorkerConfig, open_worker_store
 from streamscale.logs import configure_logging
 from streamscale.submission import requirements
 from streamscale.transport.connection import read_frame_blocking
@@ -35,6 +35,8 @@ PROCESS_NOTICE = struct.Struct("<i?i")
 TRACEBACK_SIGNAL = signal.SIGUSR1
 TRACEBACK_FILE_NAME = "traceback.txt"
 _RESTART_ARGUMENT = "--restarted-worker"
+# Every worker would import these later: for its job file, and to resolve its address.
+_LAZY_MODULES = ("streamscale.api.public", "encodings.idna")
 _WORKER_OOM_SCORE_INCREMENT = 500
 _MAX_OOM_SCORE_ADJUSTMENT = 1000
 
@@ -146,10 +148,11 @@ def main() -> None:
             config = msgspec.msgpack.decode(config_file.read(), type=WorkerConfig)
         _serve_agent(importlib.import_module(sys.argv[2]), config, socket.socket(fileno=int(sys.argv[3])))
         os._exit(1)
-    modules = [importlib.import_module(name) for name in sys.argv[2:]]
+    worker_module, *_ = [importlib.import_module(name) for name in (sys.argv[3], *_LAZY_MODULES)]
+    open_worker_store(sys.argv[2])
     # A collection in a worker would otherwise write to, and so copy, every page that holds an imported object.
     gc.freeze()
-    _Server(socket.socket(fileno=int(sys.argv[1])), modules[0]).serve_requests()
+    _Server(socket.socket(fileno=int(sys.argv[1])), worker_module).serve_requests()
 
 
 if __name__ == "__main__":

@@ -5,7 +5,6 @@ import os
 import socket
 import subprocess
 import sys
-from collections.abc import Sequence
 from contextlib import suppress
 
 import psutil
@@ -42,11 +41,12 @@ class ForkedProcess:
 
 
 class ForkClient:
-    def __init__(self, modules: Sequence[str]) -> None:
+    def __init__(self, worker_module: str, store_url: str) -> None:
         self._socket, server_socket = socket.socketpair()
         with server_socket:
+            arguments = str(server_socket.fileno()), store_url, worker_module
             self._server = subprocess.Popen(
-                [sys.executable, "-P", "-m", fork_server.__name__, str(server_socket.fileno()), *modules],
+                [sys.executable, "-P", "-m", fork_server.__name__, *arguments],
                 stdin=subprocess.DEVNULL,
                 pass_fds=[server_socket.fileno()],
                 env={**_WORKER_ENVIRONMENT, **os.environ},

@@ -16,7 +16,7 @@ from streamscale.cluster.agent.host_speed import HostSpeedMeter
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.metrics import MetricsMerger
 from streamscale.cluster.agent.reservations import WorkerAccount, compute_worker_memory_bytes, sum_reservations
-from streamscale.cluster.agent.start_pacer import StartPacer
+from streamscale.cluster.agent.start_pacer import StartPacer, WorkerStart
 from streamscale.cluster.agent.store_monitor import StoreMonitor
 from streamscale.cluster.agent.worker_process import WorkerProcess
 from streamscale.cluster.node_protocol import (
@@ -109,9 +109,7 @@ class Node:
         self._is_terminating = False
         # One more than the cores, so that none idles between two epochs.
         self._epoch_queue = EpochQueue(capacity.slot_count + 1, launcher.is_budget_exhausted)
-        self._start_pacer = StartPacer(self._epoch_queue.has_waiting_epochs, max(1, capacity.slot_count - 1))
-        # Required starts do not yield to epochs. All at once, they would leave the queued ones almost no CPU time.
-        self._required_start_pacer = StartPacer(lambda: False, capacity.slot_count)
+        self._start_pacer = StartPacer(self._must_yield_to_epochs, capacity.slot_count)
         self._store_monitor = StoreMonitor(store)
 
     def list_workers(self) -> list[Worker]:
@@ -237,10 +235,14 @@ class Node:
             slot_index, command.program, process, command.attempt, command.outline
         )
         self._jobs[job.name] = job
-        # A job that moves keeps running meanwhile, but one that recovers does not.
         is_crowded = len(self._jobs) > CROWDED_WORKERS_PER_SLOT * self._capacity.slot_count
-        pacer = self._required_start_pacer if command.is_required else self._start_pacer
-        self._tasks.create_task(self._run_worker(job, worker, pacer if is_crowded else None))
+        is_urgent, cpu = command.is_required or command.is_relief, command.workers[slot_index].reservation.cpu
+        start = WorkerStart(is_urgent, cpu, process.start_finished, lambda: process.is_killed)
+        self._tasks.create_task(self._run_worker(job, worker, start if is_crowded else None))
+
+    def _must_yield_to_epochs(self, is_urgent: bool) -> bool:
+        """An urgent start delays the queued epochs as far as the freshness of their jobs allows."""
+        return self._epoch_queue.has_overdue_epochs() if is_urgent else self._epoch_queue.has_waiting_epochs()
 
     def _remove_worker(self, job: _Job, worker: Worker) -> None:
         worker.process.kill("was stopped")
@@ -252,9 +254,9 @@ class Node:
         if not job.workers:
             del self._jobs[job.name]
 
-    async def _run_worker(self, job: _Job, worker: Worker, pacer: StartPacer | None) -> None:
-        if pacer:
-            await pacer.wait_for_turn(worker.process.start_finished, lambda: worker.process.is_killed)
+    async def _run_worker(self, job: _Job, worker: Worker, paced_start: WorkerStart | None) -> None:
+        if paced_start:
+            await self._start_pacer.wait_for_turn(paced_start)
         worker_exit = await self._launcher.run_process(
             worker.process, job.name, worker.slot_index, worker.program, worker.outline
         )
@@ -295,7 +297,8 @@ class Node:
         else:
             self._epoch_queue.finish_epoch(worker.process, event)
             if self._is_running(job.name, event.attempt):
-                self._bundler.add_event(job.name, worker.slot_index, event)
+                deadline_s = self._epoch_queue.get_write_deadline_s(worker.process)
+                self._bundler.add_event(job.name, worker.slot_index, event, deadline_s)
 
     def _send_due_metrics(self, job: _Job) -> None:
         now_s = asyncio.get_running_loop().time()

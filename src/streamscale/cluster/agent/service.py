@@ -58,7 +58,7 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
         metadata = open_metadata_store(access.metadata_url, credentials, _METADATA_POLL_INTERVAL_S)
         stack.push_async_callback(metadata.close)
         directory = stack.enter_context(_claim_worker_directory(Path(config.data_directory).absolute()))
-        fork_client = stack.enter_context(closing(ForkClient([worker_module, type(store).__module__])))
+        fork_client = stack.enter_context(closing(ForkClient(worker_module, store.url)))
         tasks = asyncio.TaskGroup()
         packages = NodePackages(directory.parent, store)
         launcher = WorkerLauncher(config, credentials, store, fork_client, directory, packages)

@@ -1,30 +1,60 @@
-"""Spaces out the starts of workers that move to a crowded node, so that its jobs stay fresh."""
+"""Spaces out the starts of workers on a crowded node, so that its jobs stay fresh. See journal/mass-restarts.md."""
 
 import asyncio
+import bisect
 import time
-from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 # Even on a saturated node, a start waits for the previous one only this long. A rescale's first phase allows 30 s.
 MAX_START_INTERVAL_S = 0.25
 _POLL_INTERVAL_S = 0.01
 
 
+class WorkerStart(NamedTuple):
+    is_urgent: bool  # its job does not run, or leaves an overloaded node
+    cpu: float  # its reservation
+    finished: asyncio.Event  # set once the worker has loaded its job, or has exited
+    is_cancelled: Callable[[], bool]
+
+
 class StartPacer:
-    """A start takes as much CPU time as 30 s of a small job, and a node can receive hundreds at once."""
+    """A start takes as much CPU time as 20 s of a small job, and a node can receive hundreds at once.
 
-    def __init__(self, is_busy: Callable[[], bool], max_start_count: int = 1) -> None:
-        self._is_busy = is_busy
-        self._lock = asyncio.Lock()
-        self._previous_starts = deque[asyncio.Event](maxlen=max_start_count)
+    Urgent starts go first, and among equally urgent ones that with the highest load.
+    """
 
-    async def wait_for_turn(self, start_finished: asyncio.Event, is_cancelled: Callable[[], bool]) -> None:
-        """Return when the caller may start its worker. It sets start_finished once that has loaded its job."""
-        async with self._lock:
-            deadline_s = time.monotonic() + MAX_START_INTERVAL_S
-            while time.monotonic() < deadline_s and not is_cancelled() and (self._is_at_limit() or self._is_busy()):
-                await asyncio.sleep(_POLL_INTERVAL_S)
-            self._previous_starts.append(start_finished)
+    def __init__(self, must_yield: Callable[[bool], bool], max_start_count: int) -> None:
+        """must_yield(is_urgent) returns whether the node's epochs need the cores more than such a start does."""
+        self._must_yield = must_yield
+        self._max_start_count = max_start_count
+        self._waiting: list[tuple[WorkerStart, asyncio.Event]] = []  # the next one is first
+        self._running: list[WorkerStart] = []
+        self._waiting_since_s = 0.0  # since the latest turn, or since _waiting was last empty
+        self._timer: asyncio.TimerHandle | None = None
 
-    def _is_at_limit(self) -> bool:
-        return sum(not each.is_set() for each in self._previous_starts) == self._previous_starts.maxlen
+    async def wait_for_turn(self, start: WorkerStart) -> None:
+        if not self._waiting:
+            self._waiting_since_s = time.monotonic()
+        turn = asyncio.Event()
+        bisect.insort(self._waiting, (start, turn), key=lambda each: (not each[0].is_urgent, -each[0].cpu))
+        self._grant_turns()
+        await turn.wait()
+
+    def _grant_turns(self) -> None:
+        self._running = [each for each in self._running if not each.finished.is_set()]
+        while self._waiting and self._can_start(self._waiting[0][0]):
+            start, turn = self._waiting.pop(0)
+            # A job that takes long to load counts only until max_start_count later ones have begun.
+            self._running = [*self._running, start][-self._max_start_count :]
+            self._waiting_since_s = time.monotonic()
+            turn.set()
+        if self._timer:
+            self._timer.cancel()
+        if self._waiting:
+            self._timer = asyncio.get_running_loop().call_later(_POLL_INTERVAL_S, self._grant_turns)
+
+    def _can_start(self, start: WorkerStart) -> bool:
+        if start.is_cancelled() or time.monotonic() >= self._waiting_since_s + MAX_START_INTERVAL_S:
+            return True
+        return len(self._running) < self._max_start_count and not self._must_yield(start.is_urgent)

@@ -12,7 +12,7 @@ from streamscale.checkpoint.receipts import select_unpublished
 from streamscale.cluster.coordinator.context import JobContext
 from streamscale.cluster.coordinator.epochs import attempt_phases as phases
 from streamscale.cluster.coordinator.epochs.acknowledgements import CheckpointDraft, EpochTracker
-from streamscale.cluster.coordinator.epochs.long_epochs import MAX_POLLING_S, LongEpochSchedule
+from streamscale.cluster.coordinator.epochs.long_epochs import MAX_POLLING_S, LongEpochSchedule, is_small_fleet_job
 from streamscale.cluster.coordinator.epochs.publication import (
     PublicationQueue,
     distribute_parts,
@@ -72,7 +72,8 @@ class Attempt:
         self._backlogs: dict[str, SourceBacklog] = {}  # by node ID
         self._adopt_assignment(self.assignment)
         self._committed_assignment, self._committed_slots = self.assignment, self.slots
-        context.pacer.start_attempt()
+        is_small = is_small_fleet_job(sum(context.measurements.busy_slots.values()), context.nodes.count_hosted_jobs())
+        context.pacer.start_attempt(is_small and len(self.slots) == 1)
         context.pacer.catch_up.record_rollback(context.freshness.get_freshness_s(now_s))
 
         parts = distribute_parts(committed.unpublished, context.record.graph, self.assignment.placement)
@@ -314,6 +315,7 @@ class Attempt:
             (self.is_stopping and epochs.started_epoch == self.last_checkpoint_epoch)
             or (running_count and epochs.processed_epoch < self._initial_epoch)
             or (running_count and self.long_epochs.spacing_s > 1)  # An overloaded node lengthens its epochs.
+            or (pacer.has_small_backlog and epochs.started_epoch > self.restored_epoch and not self.has_checkpoint)
             or self.durable_epoch < epochs.start_offsets_epoch
             or self._publications.is_full()
             or not pacer.can_admit_epoch(running_count, self._uncommitted_checkpoint_count)

@@ -82,6 +82,7 @@ class WorkerSet:
         reservations: Reservations,
         min_attempts: Mapping[Slot, int],
         is_required: bool,
+        is_relief: bool = False,
     ) -> None:
         """Set the workers of the nodes in reservations, and leave other nodes as they are."""
         self._request_id += 1
@@ -95,7 +96,7 @@ class WorkerSet:
             specs = {index: WorkerSpec(each, min_attempts.get(Slot(node_id, index), 0)) for index, each in node.items()}
             self._send_command(
                 node_id,
-                SetWorkers(self._job, attempt, specs, record.program, self._request_id, is_required, outline),
+                SetWorkers(self._job, attempt, specs, record.program, self._request_id, is_required, outline, is_relief),
             )
 
     def retain_workers(self, attempt: int, reservations: Reservations) -> None:

@@ -1,11 +1,17 @@
 """What an agent gives to a worker that it starts, and the worker's first message."""
 
+from functools import cache
+
 import msgspec
 
 from streamscale.graph.assignment import Slot
 from streamscale.graph.outline import GraphOutline
 from streamscale.protocol.worker import JobProgram
+from streamscale.storage.factory import open_store
 from streamscale.transport.credentials import Credentials
+
+# The fork server calls it first, since an S3 client takes 18 ms to create. It has no thread or socket until it is used.
+open_worker_store = cache(open_store)
 
 
 class WorkerConfig(msgspec.Struct, frozen=True):

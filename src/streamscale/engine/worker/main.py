@@ -21,7 +21,7 @@ from streamscale.engine.exchange.shared_reads import SegmentServer, SharedSegmen
 from streamscale.engine.exchange.value_reads import REQUEST_PREFIX, ValueClient, ValueServer
 from streamscale.engine.state.core_pacer import idle_signal
 from streamscale.engine.state.disk_quota import DiskQuota
-from streamscale.engine.worker.config import WorkerConfig, WorkerHello
+from streamscale.engine.worker.config import WorkerConfig, WorkerHello, open_worker_store
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.graph_alignment import align_job
 from streamscale.engine.worker.memory import MemoryBudget
@@ -33,7 +33,6 @@ from streamscale.error_messages import get_error_message
 from streamscale.errors import InvalidInputError
 from streamscale.protocol.profiles import PROFILE_PREFIX
 from streamscale.protocol.worker import Deploy, Failed, PeerUnreachable, WorkerCommand, WorkerEvent
-from streamscale.storage.factory import open_store
 from streamscale.submission.program import load_job
 from streamscale.transport.connection import Connection
 from streamscale.transport.endpoints import adopt_socket
@@ -44,6 +43,8 @@ Argument = TypeVar("Argument")
 _SWITCH_INTERVAL_S = 0.0005
 _MAX_WAIT_S = 60.0
 
+_decode_command = msgspec.msgpack.Decoder(WorkerCommand).decode
+
 
 def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
     """Serve the agent's commands until it closes agent_socket."""
@@ -52,11 +53,10 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
     loop = uvloop.new_event_loop()
     threading.Thread(target=loop.run_forever, name="io", daemon=True).start()
     peers = PeerNetwork(config.credentials, inbox.put, lambda address: emit(PeerUnreachable(0, address)))
-    decode_command = msgspec.msgpack.Decoder(WorkerCommand).decode
     value_client = ValueClient(peers.connect_for_requests, loop)
 
     def receive_command(_connection: Connection, frame: bytearray) -> None:
-        inbox.put(command := decode_command(frame))
+        inbox.put(command := _decode_command(frame))
         if isinstance(command, Deploy):
             value_client.start_attempt(command.attempt)
 
@@ -77,7 +77,7 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         agent.send([msgspec.msgpack.encode(event)])
 
     try:
-        object_store = open_store(config.store_url)
+        object_store = open_worker_store(config.store_url)
         state_directory = Path(config.state_directory).resolve()
         disk_quota = DiskQuota(Path(config.node_directory).resolve(), config.node_disk_bytes)
         budget = SlotBudget(config.budget_path, config.node_slot_count)

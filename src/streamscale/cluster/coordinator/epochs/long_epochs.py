@@ -24,6 +24,11 @@ MAX_POLLING_S = 30.0
 _TIME_TOLERANCE_S = 1e-4
 
 
+def is_small_fleet_job(busy_slots: float, job_count: int) -> bool:
+    """job_count is that of the cluster."""
+    return busy_slots <= _MAX_SMALL_SLOTS and job_count >= MIN_FLEET_JOB_COUNT
+
+
 class LongEpochSchedule:
     """One per attempt. A tick is a multiple of period_s, shifted by the job's phase so that jobs take turns."""
 

@@ -38,6 +38,7 @@ _STALL_ALLOWANCE_S = 1.0
 _MAX_FIXED_COST_FRACTION = 0.3
 # The work that an epoch may hold, relative to the epoch length of a fully utilized job.
 _FIRST_EPOCH_WORK_FACTOR = 0.1
+_SMALL_BACKLOG_WORK_FACTOR = 4.0
 # Without a backlog. A large epoch delays the output by its excess in every stage, and later ones queue behind it.
 _STEADY_WORK_FACTOR = 1.1
 _MAX_STEADY_WORK_FACTOR = 1.5  # in a job whose epochs are far enough apart that none queues
@@ -121,6 +122,7 @@ class EpochPacer:
 
     def __init__(self) -> None:
         self.max_unread_count = 0  # for StartEpoch
+        self.has_small_backlog = False  # at the start of the attempt
         self.bounds = SizeBounds()
         self.catch_up = CatchUpInterval()
         self._is_replaying = False  # after shrink_epochs, until the job has caught up
@@ -184,10 +186,13 @@ class EpochPacer:
         self._worker_count, self._backlog_trend = worker_count, BacklogTrend()
         self._adapt_epoch_length()
 
-    def start_attempt(self) -> None:
-        """Make the next epoch a small checkpoint and the checkpoint after it early, so that output resumes soon."""
-        self._is_first_epoch = True
-        self._ramp_factors = _RECOVERY_RAMP_FACTORS if self._is_measured() else ()
+    def start_attempt(self, is_small: bool = False) -> None:
+        """Make the next epoch a small checkpoint and the checkpoint after it early, so that output resumes soon.
+
+        With is_small, the job's backlog costs less than the further epochs would, so the first one reads all of it.
+        """
+        self._is_first_epoch, self.has_small_backlog = True, is_small and self._is_measured()
+        self._ramp_factors = _RECOVERY_RAMP_FACTORS if self._is_measured() and not is_small else ()
 
     def shrink_epochs(self, slows_growth: bool = True) -> None:
         """Measure the costs again from a few records, because an epoch may have been too large."""
@@ -355,7 +360,7 @@ class EpochPacer:
 
     def _get_work_factor(self, cost: OriginCost, epoch: int) -> float:
         if self._is_first_epoch:
-            return _FIRST_EPOCH_WORK_FACTOR
+            return _SMALL_BACKLOG_WORK_FACTOR if self.has_small_backlog else _FIRST_EPOCH_WORK_FACTOR
         spacing = max(1.0, self.epoch_length_s / self._get_work_length_s(cost))
         min_factor = self._parameters.min_work_factor
         steady_factor = max(min_factor, min(_MAX_STEADY_WORK_FACTOR, _STEADY_WORK_FACTOR * spacing))

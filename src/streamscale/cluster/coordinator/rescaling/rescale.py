@@ -247,7 +247,9 @@ class Rescale:
                 new = node.get(index, Reservation())
                 node[index] = Reservation(new.cpu, old.memory_bytes, max(old.disk_bytes, new.disk_bytes))
         min_attempts = {slot: context.attempt for slot in self.target.get_slots() if slot not in context.workers}
-        context.workers.start_workers(context.attempt, context.record, reservations, min_attempts, self._is_required)
+        context.workers.start_workers(
+            context.attempt, context.record, reservations, min_attempts, self._is_required, self._is_relief
+        )
         self._has_requested_workers = True
 
     def _update_record(self, **changes: Any) -> None:
