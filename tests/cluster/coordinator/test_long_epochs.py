@@ -17,6 +17,7 @@ from streamscale.cluster.coordinator.epochs.long_epochs import MAX_POLLING_S, Lo
 from streamscale.cluster.records import JobRecord, ProgramRef
 from streamscale.graph.spec import Edge, JobGraph, OperatorSpec
 from streamscale.protocol.worker import (
+    Commit,
     DueRange,
     EpochDone,
     EpochWatermark,
@@ -241,3 +242,23 @@ def test_promises_hold_under_random_faults(monkeypatch):
         run.run()
         poll_count += run.cluster.data.poll_count
     assert poll_count > 100
+
+
+@pytest.mark.parametrize("is_in_fleet", [True, False])
+def test_restarted_small_job_reads_its_backlog_in_one_epoch(monkeypatch, is_in_fleet):
+    monkeypatch.setattr(long_epochs, "MIN_FLEET_JOB_COUNT", 0 if is_in_fleet else 10)
+    cluster = SimulatedCluster(0)
+    cluster.run_rescale(parse_placement("a0", "a0"))
+    cluster.scheduler.run_for(20)
+    commands, handle_command = [], ModelWorker.handle_command
+    monkeypatch.setattr(ModelWorker, "handle_command", lambda *each: (commands.append(each[1]), handle_command(*each)))
+    (job,) = (each.core.jobs[JOB] for each in cluster.list_coordinators() if JOB in each.core.jobs)
+    previous_attempt, usual_limit = job.context.attempt, job.context.pacer.get_record_limits(1)["events"]
+    cluster.restart_agent("a")
+    cluster.scheduler.run_for(30)
+    first, second, *_ = (
+        each for each in commands if each.attempt > previous_attempt and isinstance(each, StartEpoch | Commit)
+    )
+    assert (first.record_limits["events"] >= usual_limit) == is_in_fleet
+    assert isinstance(second, Commit) or not is_in_fleet
+    cluster.verify_promises()

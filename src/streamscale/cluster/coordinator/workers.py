@@ -96,7 +96,9 @@ class WorkerSet:
             specs = {index: WorkerSpec(each, min_attempts.get(Slot(node_id, index), 0)) for index, each in node.items()}
             self._send_command(
                 node_id,
-                SetWorkers(self._job, attempt, specs, record.program, self._request_id, is_required, outline, is_relief),
+                SetWorkers(
+                    self._job, attempt, specs, record.program, self._request_id, is_required, outline, is_relief
+                ),
             )
 
     def retain_workers(self, attempt: int, reservations: Reservations) -> None:
