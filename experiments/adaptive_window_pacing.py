@@ -170,7 +170,9 @@ class EpochPacer:
             # A firing is not limited in each worker, but by a watermark for all of them.
             record_count = origin.record_count if name in self._reader_counts else origin.total_count
             reader_count = self._reader_counts.get(name, 1)
-            self._costs[name].record_epoch(record_count, reader_count, origin.work_s, origin.backlog_count > 0)
+            total_count = record_count * reader_count
+            cost = self._costs[name]
+            cost.record_epoch(record_count, reader_count, total_count, origin.work_s, origin.backlog_count > 0)
         if limited_times_s := [each.work_s for each in origins.values() if each.backlog_count]:
             idle_lengths = (_BACKLOG_UTILIZATION * span_s - work_s) / self._get_full_length_s()
             epochs_per_stage = self._epochs_per_stage + _WINDOW_GAIN * max(-1.0, min(1.0, idle_lengths)) / self._depth

@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from streamscale.cluster.coordinator.epochs.pacing import EpochPacer
+from streamscale.protocol.worker import EpochDone, OriginReport
 from tests.cluster.coordinator.wide_pipeline_model import CAPACITY, WidePipelineModel
 
 
@@ -66,3 +68,22 @@ def test_longer_epochs_on_shared_cores_raise_the_capacity_of_nodes_that_stall():
         model.mean_stalls_s[:5] = 0.05
         rates.append(measure_model(model)[0])
     assert rates[1] > 1.1 * rates[0]
+
+
+def test_one_source_that_catches_up_changes_neither_the_length_nor_the_size_of_later_epochs():
+    pacer, reader_count = EpochPacer(), 60
+    pacer.configure(1.0, 8, {"events": reader_count}, 880, node_count=44, workers_per_core=3.3)
+
+    def run_epochs(max_counts, limited_source_count):
+        for index, max_count in enumerate(max_counts):
+            pacer.start_epoch(pacer.get_next_start_s(0))
+            pacer.record_backlog(limited_source_count, 5000 * limited_source_count)
+            total_count = 1000 * (reader_count - 1) + max_count
+            work_s = 0.01 + total_count / reader_count * 0.00012 + 0.001 * (index % 3)
+            origin = OriginReport(work_s, max_count, total_count, 5000 * limited_source_count, typical_work_s=work_s)
+            pacer.record_epoch(EpochDone(1, 1, work_s, origins={"events": origin}), pacer.epoch_length_s)
+        return pacer.epoch_length_s, pacer.get_record_limits(1)["events"]
+
+    length_s, limit = run_epochs([1000] * 50, 0)
+    assert run_epochs([1100, 2400] * 12, 1)[1] > 1.3 * limit
+    assert run_epochs([1000], 0) == (length_s, pytest.approx(limit, rel=0.05))

@@ -126,7 +126,7 @@ class EpochPacer:
         self.bounds = SizeBounds()
         self.catch_up = CatchUpInterval()
         self._is_replaying = False  # after shrink_epochs, until the job has caught up
-        self._has_unread_input = False
+        self._has_unread_input = self._has_limited_source = False
         self._record_limit = 0  # the smallest of the latest epoch
         self._parameters = _NARROW
         self._uncheckpointed_epoch_count = 0
@@ -288,6 +288,9 @@ class EpochPacer:
         factor = scale * self._get_work_factor(cost, epoch) * (self._ramp_factors[0] if self._ramp_factors else 1.0)
         length_s = self._get_work_length_s(cost)
         record_count = factor * (length_s - cost.fixed_cost_s - cost.search_s) * cost.get_record_rate() / worker_count
+        if not self._has_limited_source:
+            # A stall would take all sources to their limit at once. Only one that is behind may use the others' part.
+            record_count *= cost.get_mean_fraction()
         record_count = min(record_count, self._restore_limits.get(origin, math.inf) / worker_count)
         return min(max_count, math.ceil(record_count))
 
@@ -296,6 +299,7 @@ class EpochPacer:
         min_count = self._parameters.min_backlog_fraction * min(self._reader_counts.values(), default=0)
         # The scheduled epochs of a busy job absorb less than one epoch of input. Early ones would only be smaller.
         is_absorbed = 0 < max_unread_count < self._record_limit and self.epoch_length_s < 2 * self._get_work_length_s()
+        self._has_limited_source = limited_source_count > 0
         self._has_unread_input = limited_source_count > min_count and not is_absorbed
         is_proportional = self._has_unread_input and self._parameters.has_proportional_limits
         self.max_unread_count = max_unread_count if is_proportional else 0
@@ -322,11 +326,15 @@ class EpochPacer:
             # A firing is not limited in each worker, but by a watermark for all of them.
             record_count = origin.record_count if name in self._reader_counts else origin.total_count
             reader_count = self._reader_counts.get(name, 1)
-            sized_work_s = (self._parameters.ignores_stragglers and origin.typical_work_s) or origin.work_s
+            if self._parameters.ignores_stragglers and origin.typical_work_s:
+                sized_work_s, total_count = origin.typical_work_s, origin.total_count
+            else:
+                sized_work_s, total_count = origin.work_s, record_count * reader_count
             self._busiest_work_s += origin.work_s
             self._sized_work_s += sized_work_s
-            self._costs[name].record_epoch(record_count, reader_count, sized_work_s, origin.backlog_count > 0)
-            self._costs[name].search_s = origin.search_s
+            cost = self._costs[name]
+            cost.record_epoch(record_count, reader_count, total_count, sized_work_s, origin.backlog_count > 0)
+            cost.search_s = origin.search_s
             if total.download_wait_s and record_count:
                 self._restore_limits[name] = record_count * reader_count * _MAX_DOWNLOAD_WAIT_S / total.download_wait_s
         if limited_times_s := [each.work_s for each in origins.values() if each.backlog_count]:
