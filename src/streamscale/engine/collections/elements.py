@@ -20,6 +20,7 @@ MAX_DECODED_BYTES = 2 << 20
 _DECODED_OVERHEAD_BYTES = 200
 # With a TTL, each stored element starts with the event time of its last change, plus _TIME_OFFSET, in big-endian order.
 _TIME_BYTES, _TIME_OFFSET = 8, 1 << 63
+NO_ELEMENT: tuple[Any, bytes, Any] = object(), b"", None
 
 
 class CollectionType:
@@ -37,14 +38,12 @@ class CollectionType:
         self.ttl_ms = ttl_ms
         self.scalar_type = None if ttl_ms else self.codec.scalar_type
 
-    def create_collection(self, tree: PageTree) -> "Collection":
-        return self.collection_class(self, tree)
-
 
 class _CollectionAlias(GenericAlias):
     def __call__(self, elements: Any = ()) -> "Collection":
         """Return a collection in memory, as for a test of a function."""
-        collection = _get_detached_type(self).create_collection(create_detached_tree())
+        collection_type = _get_detached_type(self)
+        collection = collection_type.collection_class(collection_type, create_detached_tree())
         collection.replace_elements(collection.plain_class(elements))
         return collection
 
@@ -55,7 +54,7 @@ _get_detached_type = cache(CollectionType)
 class Collection(ABC):
     """An element that can change in place stays decoded until store_elements, which follows each call."""
 
-    __slots__ = ("_decoded", "_header", "_remaining_bytes", "_tree", "_type", "time_ms")
+    __slots__ = ("_decoded", "_header", "_latest", "_remaining_bytes", "_tree", "_type", "time_ms")
     plain_class: ClassVar[type]
 
     if not TYPE_CHECKING:
@@ -69,6 +68,8 @@ class Collection(ABC):
         # By position, which is a subkey or an index: the element, and the content from which it was decoded, or None.
         self._decoded: dict[Any, tuple[Any, bytes | None]] = {}
         self._remaining_bytes = MAX_DECODED_BYTES
+        # In a map: the key, subkey and value of the latest access, if that value has the declared scalar type.
+        self._latest = NO_ELEMENT
 
     def __len__(self) -> int:
         return self._header.length
@@ -126,7 +127,7 @@ class Collection(ABC):
         return self._put_content(position, encode_value(element))
 
     def _keep_decoded(self, position: Any, element: Any, content: bytes | None) -> None:
-        self._remaining_bytes -= _DECODED_OVERHEAD_BYTES + len(content or b"")
+        self._remaining_bytes -= _DECODED_OVERHEAD_BYTES + (len(content) if content else 0)
         if self._remaining_bytes < 0:
             positions = [each for each, entry in self._decoded.items() if not _is_referenced(entry)]
             self._store_decoded({each: self._decoded.pop(each) for each in positions})
@@ -135,8 +136,8 @@ class Collection(ABC):
 
     def _store_decoded(self, decoded: dict[Any, tuple[Any, bytes | None]]) -> None:
         codec = self._type.codec
-        contents = codec.encode_values([element for element, _ in decoded.values()])
-        for (position, (_, original)), content in zip(decoded.items(), contents, strict=True):
+        contents = codec.encode_elements([element for element, _ in decoded.values()])
+        for (position, (_, original)), content in zip(decoded.items(), contents):  # noqa: B905 (a keyword costs 0.3 µs)
             if content == original:
                 continue
             if self._type.ttl_ms:

@@ -37,10 +37,14 @@ class ListState(Collection, MutableSequence[Element]):
     def __getitem__(self, index: slice) -> list[Element]: ...
 
     def __getitem__(self, index: int | slice) -> Element | list[Element]:
-        if isinstance(index, slice):
+        header = self._header
+        if type(index) is int and -len(header.tail) <= index < 0:
+            position, content = header.first_index + header.length + index, header.tail[index]
+        elif isinstance(index, slice):
             return [self[each] for each in range(*index.indices(len(self)))]
-        position = self._find_position(index)
-        element: Element = self._read_element(position, self._get_content(position) or b"")
+        else:
+            content = self._get_content(position := self._find_position(index)) or b""
+        element: Element = self._read_element(position, content)
         return element
 
     def __setitem__(self, index: Any, element: Any) -> None:
@@ -58,7 +62,15 @@ class ListState(Collection, MutableSequence[Element]):
             self[each_index] = each
 
     def __delitem__(self, index: int | slice) -> None:
-        if not isinstance(index, slice):
+        header = self._header
+        is_first_in_tree = type(index) is int and not index and header.length > len(header.tail)
+        if is_first_in_tree and header.deleted_count < _MAX_DELETED_COUNT <= _MAX_DELETED_FRACTION * header.length:
+            # The removal from a long queue, for which _close_gap would do no more than this.
+            self._decoded.pop(header.first_index, None)
+            header.first_index += 1
+            header.deleted_count += 1
+            header.length -= 1
+        elif not isinstance(index, slice):
             self._close_gap(self._find_position(index) - self._header.first_index, 1)
         elif (indexes := range(*index.indices(len(self)))).step == 1:
             self._close_gap(indexes.start, len(indexes))
@@ -104,7 +116,7 @@ class ListState(Collection, MutableSequence[Element]):
         self.extend(elements)
 
     def store_elements(self) -> None:
-        super().store_elements()
+        Collection.store_elements(self)
         if len(tail := self._header.tail) + len(b"".join(tail)) > MAX_TAIL_BYTES:
             sizes = accumulate(len(content) + 1 for content in reversed(tail))
             self._store_tail(sum(size > _KEPT_TAIL_FRACTION * MAX_TAIL_BYTES for size in sizes))
@@ -137,9 +149,9 @@ class ListState(Collection, MutableSequence[Element]):
 
     def _find_position(self, index: int) -> int:
         header = self._header
-        if not -header.length <= operator.index(index) < header.length:
+        if not -header.length <= (index := operator.index(index)) < header.length:
             raise IndexError("list index out of range")
-        return header.first_index + int(index) % header.length
+        return header.first_index + index % header.length
 
     def _store_tail(self, count: int) -> None:
         """Move the first count elements of the tail to the tree."""

@@ -3,7 +3,7 @@
 from collections.abc import ItemsView, Iterator, Mapping, MutableMapping, ValuesView
 from typing import Any, TypeVar
 
-from streamscale.engine.collections.elements import Collection, decode_time_ms, encode_time_ms
+from streamscale.engine.collections.elements import NO_ELEMENT, Collection, decode_time_ms, encode_time_ms
 from streamscale.engine.collections.subkeys import (
     ELEMENT_PREFIX,
     ELEMENTS_END,
@@ -18,6 +18,8 @@ from streamscale.records.encoding import encode_value
 MapKey = TypeVar("MapKey")
 MapValue = TypeVar("MapValue")
 
+_MAX_RUN_LENGTH = 128  # Longer runs would leave half-empty pages.
+
 
 class MapState(Collection, MutableMapping[MapKey, MapValue]):
     """A dictionary in ascending order of its keys, which reads and stores only the elements that a function uses.
@@ -29,23 +31,28 @@ class MapState(Collection, MutableMapping[MapKey, MapValue]):
     plain_class = dict
 
     def __getitem__(self, key: MapKey) -> MapValue:
-        subkey = ELEMENT_PREFIX + self._type.encode_key(key)
-        if (content := self._tree.get_value(subkey)) is None:
+        value: MapValue = self._latest[2] if key is self._latest[0] else self.get(key, NO_ELEMENT)
+        if value is NO_ELEMENT:
             raise KeyError(key)
-        value: MapValue = self._read_element(subkey, content)
         return value
 
     def get(self, key: MapKey, default: Any = None) -> Any:
         subkey = ELEMENT_PREFIX + self._type.encode_key(key)
-        return default if (content := self._tree.get_value(subkey)) is None else self._read_element(subkey, content)
+        if (content := self._tree.get_value(subkey)) is None:
+            return default
+        if type(value := self._read_element(subkey, content)) is self._type.scalar_type:
+            self._latest = key, subkey, value
+        return value
 
     def __contains__(self, key: object) -> bool:
         return self._tree.get_value(ELEMENT_PREFIX + self._type.encode_key(key)) is not None
 
     def __setitem__(self, key: MapKey, value: MapValue) -> None:
-        subkey = ELEMENT_PREFIX + self._type.encode_key(key)
+        subkey = self._latest[1] if key is self._latest[0] else ELEMENT_PREFIX + self._type.encode_key(key)
+        self._latest = NO_ELEMENT
         if type(value) is self._type.scalar_type and not self._decoded:
             is_new: bool | None = self._tree.put_value(subkey, encode_value(value))
+            self._latest = key, subkey, value
         elif (is_new := self._write_element(subkey, value)) is None and self._tree.get_value(subkey) is None:
             # The placeholder gives the key its position until the value is stored.
             is_new = self._tree.put_value(subkey, encode_time_ms(self.time_ms) if self._type.ttl_ms else b"")
@@ -96,7 +103,15 @@ class MapState(Collection, MutableMapping[MapKey, MapValue]):
             raise TypeError(f"a key's state has type {type(elements).__name__}; expected a MapState or a dict")
         elements = dict(elements.items())
         self.clear()
-        self.update(elements)
+        if set(map(type, elements.values())) != {self._type.scalar_type}:
+            self.update(elements)
+            return
+        contents = {ELEMENT_PREFIX + self._type.encode_key(key): encode_value(value) for key, value in elements.items()}
+        subkeys = sorted(contents)
+        for start in range(0, len(subkeys), _MAX_RUN_LENGTH):
+            run = subkeys[start : start + _MAX_RUN_LENGTH]
+            self._tree.insert_run(run, [contents[subkey] for subkey in run])
+            self._header.length += len(run)
 
     def expire_elements(self, limit_ms: int) -> None:
         """A change does not move an element's entry in the expiry index. That entry moves when it is reached."""
@@ -137,6 +152,7 @@ class MapState(Collection, MutableMapping[MapKey, MapValue]):
 
     def _reduce_length(self, count: int) -> None:
         self._header.length -= count
+        self._latest = NO_ELEMENT
         if self._type.ttl_ms and not self._header.length:
             self._tree.delete_range(EXPIRY_PREFIX, EXPIRIES_END)
             self._header.ttl_start_ms = None

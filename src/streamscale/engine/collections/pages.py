@@ -39,7 +39,7 @@ def unwrap_page_errors() -> Iterator[None]:
 
 
 class PageCache:
-    """Holds pages in memory, by address: a number that find_base_address returns, plus the page's ID.
+    """Holds pages in memory, by address: a key's element of base_addresses, plus the page's ID.
 
     This base class has no store. It serves the collections that belong to no operator's state.
     """
@@ -50,8 +50,10 @@ class PageCache:
     def __init__(self) -> None:
         self._pages: dict[int, bytes] = {}
 
-    def find_base_address(self, key_index: int) -> int:
-        return 0
+    @cached_property
+    def base_addresses(self) -> list[int]:
+        """By key index."""
+        return [0]
 
     def read_page(self, address: int) -> bytes:
         return self._pages[address]
@@ -84,14 +86,11 @@ class StoredPageCache(PageCache):
         return self._store.has_slow_reads()
 
     @cached_property
-    def _identities(self) -> tuple[list[int], list[int]]:
-        hashes, tags = self._store.read_identities(self._key_rows)
-        return hashes.tolist(), (mix_integers(tags ^ _IDENTITY_SALT) >> np.uint64(1)).tolist()
-
-    def find_base_address(self, key_index: int) -> int:
+    def base_addresses(self) -> list[int]:
         """A page has the hash of its key, and so its key group."""
-        hashes, tags = self._identities
-        return hashes[key_index] << 64 | tags[key_index]
+        hashes, tags = self._store.read_identities(self._key_rows)
+        tags = mix_integers(tags ^ _IDENTITY_SALT) >> np.uint64(1)
+        return [key_hash << 64 | tag for key_hash, tag in zip(hashes.tolist(), tags.tolist(), strict=True)]
 
     def read_page(self, address: int) -> bytes:
         self.read_count += 1

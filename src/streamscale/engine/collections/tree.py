@@ -19,7 +19,6 @@ _APPEND_SPLIT_FRACTION = 7 / 8  # for a page that has grown at its end
 _MIN_SPLIT_CHILD_COUNT = 4  # With fewer, long subkeys could add levels forever.
 _SEPARATOR = EMPTY_PAGE = _ABOVE_ALL = b"\xff"
 _ESCAPE_CODE, _SEPARATOR_CODE = 0xFE, 0xFF
-_NO_ENTRY = b"", b"", 0, 0
 
 
 class KeyHeader(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
@@ -40,36 +39,25 @@ class KeyHeader(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     has_records: bool = False  # a window, which has a result even if its collection is empty
 
 
-class PageTree:
-    """Subkeys must not be empty. Several collections can share a tree, if their subkeys have distinct prefixes."""
+class PageTree(msgspec.Struct, eq=False, gc=False):
+    """Subkeys must not be empty. Several collections can share a tree, if their subkeys have distinct prefixes.
 
-    __slots__ = (
-        "_base_address",
-        "_committed_page_id",
-        "_entry",
-        "_freed_ids",
-        "_high",
-        "_leaf",
-        "_leaf_id",
-        "_low",
-        "_original_pages",
-        "_pages",
-        "header",
-    )
+    A batch opens a tree for each key, and a Struct is created without a Python call.
+    """
 
-    def __init__(self, header: KeyHeader, pages: PageCache, key_index: int) -> None:
-        self.header = header
-        self._pages = pages
-        self._base_address = pages.find_base_address(key_index)
-        # Since commit_changes: the previous content of the changed pages, by ID, and the pages to delete.
-        self._original_pages: dict[int, bytes] | None = {} if pages.is_undoable else None
-        self._freed_ids: list[int] = []
-        self._committed_page_id = header.last_page_id
-        # The leaf of the latest access, which holds the subkeys from _low to below _high.
-        self._low = self._high = self._leaf = b""
-        self._leaf_id = 0
-        # The latest entry that was read or written: its subkey, its leaf, and the bounds of its value there.
-        self._entry = _NO_ENTRY
+    header: KeyHeader
+    _pages: PageCache
+    _key_index: int
+    # Since commit_changes, if the pages are undoable: the previous content of each changed page, or b"" for a new one.
+    _original_pages: dict[int, bytes] = {}
+    _freed_ids: list[int] = []  # of the pages that commit_changes deletes
+    # The leaf of the latest access, which holds the subkeys from _low to below _high.
+    _low: bytes = b""
+    _high: bytes = b""
+    _leaf: bytes = b""
+    _leaf_id: int = 0
+    # The latest entry that was read or written: its subkey, its leaf, and the bounds of its value there.
+    _entry: tuple[bytes, bytes, int, int] = b"", b"", 0, 0
 
     def get_value(self, subkey: bytes) -> bytes | None:
         page = self._find_leaf(subkey) if self.header.height else self.header.root
@@ -98,7 +86,10 @@ class PageTree:
         if head or page[start:end] != value:
             changed = b"".join((page[:start], head, value, page[end:]))
             self._entry = subkey, changed, start + len(head), start + len(head) + len(value)
-            self._replace_leaf(subkey, page, changed)
+            if self.header.height or len(changed) > MAX_PAGE_BYTES:
+                self._replace_leaf(subkey, page, changed)
+            else:
+                self.header.root = changed
         return bool(head)
 
     def insert_run(self, subkeys: list[bytes], values: list[bytes]) -> None:
@@ -191,18 +182,17 @@ class PageTree:
 
     def commit_changes(self) -> None:
         """Make the changes so far permanent. The caller must then store the header."""
-        for page_id in self._freed_ids:
-            self._pages.delete_page(self._base_address + page_id)
-        self._freed_ids, self._committed_page_id = [], self.header.last_page_id
-        if self._original_pages:
-            self._original_pages = {}
+        while self._freed_ids:
+            self._pages.delete_page(self._get_address(self._freed_ids.pop()))
+        self._original_pages.clear()
 
     def undo_changes(self) -> None:
         """Return the pages to the last commit_changes, if they are undoable. Discard the tree and its header then."""
-        for page_id, page in (self._original_pages or {}).items():
-            self._pages.write_page(self._base_address + page_id, page)
-        for page_id in range(self._committed_page_id + 1, self.header.last_page_id + 1):
-            self._pages.delete_page(self._base_address + page_id)
+        for page_id, page in self._original_pages.items():
+            if page:
+                self._pages.write_page(self._get_address(page_id), page)
+            else:
+                self._pages.delete_page(self._get_address(page_id))
 
     def _find_leaf(self, subkey: bytes, is_exclusive: bool = False) -> bytes:
         """Return the leaf for subkey or, if is_exclusive, that for the subkeys directly below it."""
@@ -221,7 +211,7 @@ class PageTree:
                 high = page[end + 1 : page.find(0, end)]
             if not level and low and low == self._high and self._pages.has_slow_reads:  # a scan
                 self._pages.prefetch_pages(self._list_addresses(page[start:])[:MAX_PREFETCHED_PAGE_COUNT])
-            page = self._pages.read_page(self._base_address + page_id)
+            page = self._read_page(page_id)
         self._low, self._high, self._leaf, self._leaf_id = low, high, page, page_id
         return page
 
@@ -284,26 +274,30 @@ class PageTree:
                 self._write_page(page_id := replaced[0], replaced[1], page)
             else:
                 page_id = self.header.last_page_id = self.header.last_page_id + 1
-                self._pages.write_page(self._base_address + page_id, page, is_new=True)
+                self._write_page(page_id, b"", page)
             entries.append(b"%b\0%x" % (piece_low or low, page_id))
         return entries
 
     def _free_subtree(self, page_id: int, height: int) -> None:
-        for address in self._list_addresses(self._read_page(page_id)) if height else ():
-            self._free_subtree(address - self._base_address, height - 1)
+        for child_id in _list_child_ids(self._read_page(page_id)) if height else ():
+            self._free_subtree(child_id, height - 1)
         self._freed_ids.append(page_id)
 
     def _list_addresses(self, page: bytes) -> list[int]:
-        return [self._base_address + _parse_child(entry)[1] for entry in page[1:-1].split(_SEPARATOR)]
+        return list(map(self._get_address, _list_child_ids(page)))
+
+    def _get_address(self, page_id: int) -> int:
+        return self._pages.base_addresses[self._key_index] + page_id
 
     def _read_page(self, page_id: int) -> bytes:
-        return self._pages.read_page(self._base_address + page_id)
+        return self._pages.read_page(self._get_address(page_id))
 
     def _write_page(self, page_id: int, previous: bytes, page: bytes) -> None:
+        """previous is b"" for a new page."""
         if page != previous:
-            if self._original_pages is not None and page_id <= self._committed_page_id:
+            if self._pages.is_undoable:
                 self._original_pages.setdefault(page_id, previous)
-            self._pages.write_page(self._base_address + page_id, page)
+            self._pages.write_page(self._get_address(page_id), page, not previous)
 
 
 def create_detached_tree() -> PageTree:
@@ -341,6 +335,10 @@ def _join_entries(entries: list[bytes]) -> bytes:
     if not entries:
         return EMPTY_PAGE
     return _SEPARATOR.join([b"", entries[0][entries[0].find(0) :], *entries[1:], b""])
+
+
+def _list_child_ids(page: bytes) -> list[int]:
+    return [_parse_child(entry)[1] for entry in page[1:-1].split(_SEPARATOR)]
 
 
 def _parse_child(entry: bytes) -> tuple[bytes, int]:

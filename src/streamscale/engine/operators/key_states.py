@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from itertools import count, repeat
+from types import GeneratorType
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -118,7 +119,7 @@ class StateType:
             assert collection is not None
             collection.time_ms = context.time_ms
             if (emitted := function(record, context)) is not None:
-                yield from validate_emitted(emitted)
+                yield from emitted if type(emitted) is GeneratorType else validate_emitted(emitted)
             if (assigned := context.state) is not context._collection:
                 collection.replace_elements(collection.plain_class() if assigned is None else assigned)
                 context.state = collection
@@ -230,8 +231,8 @@ class KeyStates:
             context._tree = PageTree(header, self._pages, context._key_index)
             content, context.timer_ms = header.value, header.timer_ms
         value = self._type.codec.decode_value(content) if content else None
-        if self._type.collection:
-            collection = self._type.collection.create_collection(_open_tree(context))
+        if collection_type := self._type.collection:
+            collection = collection_type.collection_class(collection_type, context._tree or _open_tree(context))
             context.state = context._collection = collection
             if value:
                 collection.replace_elements(value)

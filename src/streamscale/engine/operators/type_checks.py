@@ -53,6 +53,25 @@ def build_type_check(type_info: inspect.Type) -> TypeCheck:
         return lambda values: False
 
 
+def build_flat_check(type_info: inspect.Type) -> Callable[[Any], bool]:
+    """Return the TypeCheck for a single value. It is three times as fast, but only conclusive for scalar fields."""
+    try:
+        value_type, check = _build_member_check(type_info, ())
+    except _UnsupportedTypeError:
+        return lambda value: False
+    if check is None:
+        return lambda value: type(value) is value_type
+    fields = getattr(type_info, "fields", ())
+    names, types = [each.name for each in fields], [_SCALARS.get(type(each.type)) for each in fields]
+    if isinstance(type_info, inspect.StructType):
+        return lambda value: type(value) is value_type and [*map(type, structs.astuple(value))] == types
+    if isinstance(type_info, inspect.DataclassType) and value_type.__dictoffset__:
+        return lambda value: (
+            type(value) is value_type and [*value.__dict__] == names and [*map(type, value.__dict__.values())] == types
+        )
+    return lambda value: False
+
+
 def _build_union_check(type_info: inspect.Type, enclosing_classes: tuple[type, ...]) -> TypeCheck:
     members = list_union_members(type_info)
     if any(isinstance(member, inspect.AnyType) for member in members):

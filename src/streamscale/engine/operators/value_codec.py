@@ -17,7 +17,7 @@ from msgspec import inspect
 from streamscale.api.context import get_context
 from streamscale.engine.operators.batch_state import BYTES_TYPE
 from streamscale.engine.operators.set_order import build_set_sorter
-from streamscale.engine.operators.type_checks import build_type_check
+from streamscale.engine.operators.type_checks import build_flat_check, build_type_check
 from streamscale.engine.operators.typed_values import ValueBuilder, find_difference
 from streamscale.engine.operators.value_identity import are_identical
 from streamscale.engine.state.field_paths import FieldPath
@@ -51,6 +51,7 @@ class ValueCodec:
         self._decode = msgspec.msgpack.Decoder(state_type).decode
         self._type_info = inspect.type_info(state_type)
         self._check_types = build_type_check(self._type_info)
+        self._check_flat = build_flat_check(self._type_info)
         sort_sets = build_set_sorter(self._type_info)
         self._encode: Callable[[Any], bytes] = (
             (lambda value: encode_value(sort_sets(value))) if sort_sets else encode_value
@@ -113,6 +114,18 @@ class ValueCodec:
             return contents
         remaining = iter(contents)
         return [b"" if value is None else next(remaining) for value in values]
+
+    def encode_elements(self, values: list[Any]) -> list[bytes]:
+        """Return what encode_values does. For the few flat elements of one call, that has a higher fixed cost."""
+        contents = []
+        try:
+            for value in values:
+                if value is None or not self._check_flat(value):
+                    return self.encode_values(values)
+                contents.append(self._prefix + self._encode(value))
+        except OverflowError:
+            return self.encode_values(values)  # It explains the error.
+        return contents
 
     def _encode_chunk(self, values: list[Any]) -> list[bytes]:
         try:
