@@ -78,3 +78,26 @@ def test_unpicklable_record_fails_at_any_parallelism(start_workers, parallelism)
     build_job = define_job([("a", 0, 0)], lambda stream: stream.map("local", lambda _: {"marks": [lambda: 0]}))
     with pytest.raises(WorkerFailedError, match="cannot pass a record to the next operator"):
         start_workers(build_job, parallelism).checkpoint()
+
+
+def test_emitted_dictionary_does_not_follow_later_changes(start_workers):
+    def emit_and_change(_record, _context):
+        retained, marks, buffer = {"count": 0}, [], bytearray()
+        yield retained
+        yield {"marks": marks}
+        yield {"buffer": buffer}
+        yield {"count": 1}
+        retained["count"] += 5
+        marks.append(1)
+        buffer.append(1)
+
+    def build_job():
+        job = Job("job", key_groups=4)
+        job.source("events", ListSource({"0": [("a", 0, 0)]})).process("emit", emit_and_change, state=int).sink(
+            "output"
+        )
+        return job
+
+    harness = start_workers(build_job, 1)
+    harness.checkpoint()
+    assert harness.output["output"] == {"a": [{"count": 0}, {"marks": []}, {"buffer": bytearray()}, {"count": 1}]}

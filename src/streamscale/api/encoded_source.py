@@ -22,5 +22,6 @@ class EncodedSource(Source):
     ) -> tuple[list[Any], list[DeadLetter]]:
         """Return the valid records, and a dead letter for each other one, whose offset is its index in contents.
 
-        Unless field_names is None, a record may lack all other fields.
+        Unless field_names is None, a record may lack all other fields. The records consist of JSON's types, and nothing
+        else refers to their dictionaries and lists.
         """

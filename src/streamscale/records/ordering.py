@@ -53,6 +53,7 @@ class OrderedBatch:
     batch: Batch
     positions: Array
     paths: dict[int, Array]
+    is_exclusive: bool = False  # has_exclusive_records needs no check. A derived batch does not inherit it.
 
     def __len__(self) -> int:
         return len(self.positions)

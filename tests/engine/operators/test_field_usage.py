@@ -5,7 +5,7 @@ import operator
 
 import pytest
 
-from streamscale.engine.operators.field_usage import find_read_fields
+from streamscale.engine.operators.field_usage import find_read_fields, is_field_expression
 
 
 def emit_views(event):
@@ -78,3 +78,50 @@ def test_constant_accesses_give_their_fields(function, expected):
 )
 def test_any_other_use_needs_the_whole_record(function):
     assert find_read_fields(function) is None
+
+
+LIMITS = {"a": []}
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda event: event["status"] == 200 and not event.get("retry", False),
+        lambda event: {"a": event["a"], "b": [event["b"]["c"], -event["d"] // 2], "e": (1, 2)},
+        lambda event: event["a"].strip().lower() if "b" in event else 0 < event["c"] < 9,
+        lambda event: (event["a"] or "unknown", event["b"] in {1, 2}, event["c"] is None),
+    ],
+)
+def test_function_of_only_fields_and_constants_is_an_expression(function):
+    assert is_field_expression(function, may_repeat_fields=False)
+
+
+def test_repeated_field_could_be_shared_within_a_result():
+    def repeat_field(event):
+        return [event["a"], event["a"]]
+
+    assert is_field_expression(repeat_field, True) and not is_field_expression(repeat_field, False)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda event: event,
+        lambda event: [event["a"]] * 2,
+        lambda event: LIMITS[event["a"]],
+        lambda event, limits=LIMITS: [event["a"], limits],
+        (lambda limits: lambda event: [event["a"], limits])(LIMITS),
+        lambda event: event["a"].pop(),
+        lambda event: event["a"].get,
+        lambda event: [tags := event["a"], tags],
+        lambda event: [each for each in event["a"]],  # noqa: C416
+        lambda event: call_helper(event["a"]),
+        lambda event: event["a"] ** event["b"],
+        emit_views,
+        assign_field,
+        increment_field,
+        operator.itemgetter("a"),
+    ],
+)
+def test_function_that_may_share_change_or_loop_is_no_expression(function):
+    assert not is_field_expression(function, may_repeat_fields=True)

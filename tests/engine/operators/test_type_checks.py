@@ -9,7 +9,7 @@ import msgspec
 import pytest
 from msgspec import inspect
 
-from streamscale.engine.operators.type_checks import build_type_check
+from streamscale.engine.operators.type_checks import build_flat_check, build_type_check
 from streamscale.engine.operators.value_codec import ValueCodec
 from tests.records.test_random_values import CLASS_VALUES, describe_value, generate_value
 from tests.records.test_values import STANDARD_VALUES, Branch, Item, Leaf, Point, add_attribute
@@ -67,6 +67,35 @@ def passes_check(state_type, value):
 )
 def test_only_the_exact_type_passes(state_type, value, other_value):
     assert passes_check(state_type, value) and not passes_check(state_type, other_value)
+    assert not build_flat_check(inspect.type_info(state_type))(other_value)
+
+
+class Flat(msgspec.Struct):
+    count: int
+    mean: float = 0.0
+
+
+@pytest.mark.parametrize(
+    ("state_type", "value", "other_values"),
+    [
+        (int, 2**64 - 1, [None, True, Level.LOW, 2**64, "1"]),
+        (float, 0.5, [None, 1]),
+        (Level, Level.LOW, [1]),
+        (Flat, Flat(1), [None, Flat(1, 1), Flat(True), Flat(2**64), Flat("1"), Counts()]),
+        (Counts, Counts(), [Counts(1.0), add_attribute(Counts()), replace_field_by_attribute(), SlotCounts()]),
+    ],
+)
+def test_flat_elements_are_encoded_or_refused_like_any_values(state_type, value, other_values):
+    def encode_or_explain(encode, values):
+        try:
+            return encode(values)
+        except TypeError as error:
+            return str(error)
+
+    codec = ValueCodec(state_type)
+    assert build_flat_check(inspect.type_info(state_type))(value)
+    for values in ([value], *([value, other] for other in other_values)):
+        assert encode_or_explain(codec.encode_elements, values) == encode_or_explain(codec.encode_values, values)
 
 
 @pytest.mark.parametrize(

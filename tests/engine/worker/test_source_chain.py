@@ -3,6 +3,7 @@
 import json
 import random
 import time
+from operator import itemgetter
 
 import pytest
 
@@ -63,6 +64,37 @@ def add_failing_functions(stream):
     return repeated.map("view", lambda event: [event["user"], 1 // (event["ts"] % 5)], on_error="dead_letter")
 
 
+def add_failing_expressions(stream):
+    kept = stream.filter("kept", lambda event: 99 // (event["size"] - 7), on_error="dead_letter")
+    return kept.map("view", lambda event: [event["user"], 1 // (event["size"] - 9)], on_error="dead_letter")
+
+
+def append_tag(view, _context):
+    view[1]["tags"].append(0)
+    yield view
+
+
+def add_changes_after_expression(stream):
+    views = stream.map("view", lambda event: [event["user"], event["device"], (1, event["size"])]).key_by(itemgetter(0))
+    return views.process("changed", append_tag, state=int)
+
+
+def add_changes_after_repeated_field(stream):
+    views = stream.map("view", lambda event: [event["user"], event["device"], event["device"], event["size"]]).key_by(
+        itemgetter(0)
+    )
+    return views.process("changed", append_tag, state=int)
+
+
+def add_changes_after_sharing_key_function(stream):
+    def share_device(view):
+        view.append(view[1])
+        return view[0]
+
+    views = stream.map("view", lambda event: [event["user"], event["device"], event["size"]]).key_by(share_device)
+    return views.process("changed", append_tag, state=int)
+
+
 def define_job(source_type, directory, add_operators, **options):
     def build_job():
         job = Job("job", key_groups=8)
@@ -73,9 +105,19 @@ def define_job(source_type, directory, add_operators, **options):
     return build_job
 
 
-@pytest.mark.parametrize("add_operators", [add_projection, add_unusual_name, add_failing_functions])
 @pytest.mark.parametrize(
-    ("seed", "options"), list(enumerate([{}, {"key": "user"}, {"time": "ts", "time_format": "ms"}, {"schema": dict}]))
+    ("add_operators", "seed", "options"),
+    [
+        *(
+            (add_operators, *case)
+            for add_operators in (add_projection, add_unusual_name, add_failing_functions)
+            for case in enumerate([{}, {"key": "user"}, {"time": "ts", "time_format": "ms"}, {"schema": dict}])
+        ),
+        (add_failing_expressions, 0, {}),
+        (add_changes_after_expression, 1, {}),
+        (add_changes_after_repeated_field, 2, {}),
+        (add_changes_after_sharing_key_function, 3, {}),
+    ],
 )
 def test_chain_equals_a_plain_read(start_workers, tmp_path, add_operators, seed, options):
     write_input(directory := tmp_path / "input", seed)

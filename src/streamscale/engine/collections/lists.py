@@ -64,7 +64,7 @@ class ListState(Collection, MutableSequence[Element]):
     def __delitem__(self, index: int | slice) -> None:
         header = self._header
         is_first_in_tree = type(index) is int and not index and header.length > len(header.tail)
-        if is_first_in_tree and header.deleted_count < _MAX_DELETED_COUNT <= _MAX_DELETED_FRACTION * header.length:
+        if is_first_in_tree and header.deleted_count < _MAX_DELETED_COUNT < _MAX_DELETED_FRACTION * header.length:
             # The removal from a long queue, for which _close_gap would do no more than this.
             self._decoded.pop(header.first_index, None)
             header.first_index += 1

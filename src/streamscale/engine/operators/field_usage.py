@@ -1,6 +1,7 @@
-"""Proves from a function's bytecode which fields of its record it reads, so that a source can skip the others."""
+"""Proves from a function's bytecode which fields of its record it reads, and whether it does nothing else."""
 
 import dis
+import re
 from collections.abc import Callable
 from types import FunctionType
 from typing import Any
@@ -8,6 +9,15 @@ from typing import Any
 # With these, a function can reach its parameter without an instruction that names it.
 _REFLECTION_NAMES = frozenset({"locals", "vars", "eval", "exec", "breakpoint", "_getframe", "currentframe", "stack"})
 _PREFIX_OPERATIONS = ("EXTENDED_ARG", "PRECALL")
+# No instruction of these stores a value, loops, or reaches an object other than a constant or a part of the record.
+_EXPRESSION_OPERATION = re.compile(
+    r"RESUME|NOP|NOT_TAKEN|EXTENDED_ARG|COPY|SWAP|POP_TOP|LOAD_(CONST|SMALL_INT|FAST|FAST_BORROW)|RETURN_(VALUE|CONST)"
+    r"|BINARY_SUBSCR|(COMPARE|CONTAINS|IS)_OP|UNARY_(NOT|NEGATIVE)|TO_BOOL|BUILD_(MAP|CONST_KEY_MAP|LIST|TUPLE)"
+    r"|POP_JUMP_(FORWARD_)?IF_\w+|JUMP_(FORWARD|IF_\w+)|PRECALL|CALL"
+)
+# On JSON values these change nothing, and their results are about as large as their operands. `*` would repeat a list.
+_EXPRESSION_OPERATORS = frozenset({"[]", "+", "-", "/", "//"})
+_EXPRESSION_METHODS = frozenset({"get", "lower", "upper", "strip", "split", "startswith", "endswith"})
 
 
 def find_read_fields(function: Callable[..., Any]) -> frozenset[str] | None:
@@ -34,6 +44,32 @@ def find_read_fields(function: Callable[..., Any]) -> frozenset[str] | None:
     return frozenset(names)
 
 
+def is_field_expression(function: Callable[..., Any], may_repeat_fields: bool) -> bool:
+    """Return whether function only combines its record's fields and constants.
+
+    On decoded JSON it then ends quickly and has no side effect. Unless it may_repeat_fields, its result has each
+    mutable object at most once, and shares none with anything but the record.
+    """
+    if (names := find_read_fields(function)) is None or function.__code__.co_nlocals > 1:
+        return False
+    instructions = list(dis.get_instructions(function))
+    read_count = sum("FAST" in each.opname for each in instructions)
+    return (may_repeat_fields or read_count == len(names)) and all(map(_is_expression_part, instructions))
+
+
+def _is_expression_part(instruction: dis.Instruction) -> bool:
+    if instruction.opname == "BINARY_OP":
+        return instruction.argrepr in _EXPRESSION_OPERATORS
+    if _loads_method(instruction):
+        return instruction.argval in _EXPRESSION_METHODS
+    return bool(_EXPRESSION_OPERATION.fullmatch(instruction.opname))
+
+
+def _loads_method(instruction: dis.Instruction) -> bool:
+    """Return whether it loads an attribute only to call it."""
+    return instruction.opname == "LOAD_METHOD" or (instruction.opname == "LOAD_ATTR" and "|self" in instruction.argrepr)
+
+
 def _match_access(instructions: list[dis.Instruction], index: int) -> str | None:
     """Return the field that is read from the record which instructions[index] loads."""
     load, previous = instructions[index], instructions[index - 1]
@@ -48,8 +84,7 @@ def _match_access(instructions: list[dis.Instruction], index: int) -> str | None
             match rest:
                 case [("CALL", 1), *_] | [("LOAD_CONST" | "LOAD_SMALL_INT", _), ("CALL", 2), *_]:
                     # Otherwise the bound method is an argument of another call.
-                    is_method_call = following[0].opname == "LOAD_METHOD" or "self" in following[0].argrepr
-                    return name if is_method_call else None
+                    return name if _loads_method(following[0]) else None
         case [("CONTAINS_OP", _), *_] if previous.opname == "LOAD_CONST" and type(previous.argval) is str:
             return None if load.is_jump_target or type(load.argval) is tuple else previous.argval
     return None

@@ -7,6 +7,7 @@ import time
 from collections import defaultdict
 from dataclasses import replace
 from itertools import count
+from sys import getrefcount
 from types import GeneratorType
 from typing import Any
 
@@ -16,7 +17,7 @@ from streamscale.engine.operators.step import ErrorPolicy, OperatorStep, validat
 from streamscale.records.batch import Batch, Key
 from streamscale.records.nesting import validate_nesting
 from streamscale.records.ordering import OrderedBatch, order_fired_records
-from streamscale.records.value_copies import copy_value
+from streamscale.records.value_copies import IMMUTABLE_TYPES, copy_value
 
 # A key gets a new snapshot once its calls have taken this long, which is several times the cost of the snapshot.
 _SNAPSHOT_INTERVAL_S = 100e-6
@@ -27,6 +28,13 @@ _ASSIGNED_TIME_MESSAGE = (
 )
 
 
+def _count_sole_references() -> int:
+    """Return what getrefcount does for a local variable that has the only reference to its object."""
+    fields: dict[str, Any] = {}
+    return getrefcount(fields)
+
+
+_SOLE_REFERENCE_COUNT = min(2, _count_sole_references())  # A debugger can add to the sample.
 # The function, the index of its record or None for a timer, the event time, and the emitted records.
 _Call = tuple[RecordFunction[Any], int | None, int, list[Any]]
 
@@ -82,7 +90,15 @@ class KeyCalls:
             try:
                 if (emitted := function(record, context)) is not None:
                     for each in emitted if type(emitted) is GeneratorType else validate_emitted(emitted):
-                        copies.append(copy_value(each))
+                        if type(each) is dict and getrefcount(each) == _SOLE_REFERENCE_COUNT:
+                            for field in each.values():  # A new, flat dictionary needs no copy.
+                                if type(field) not in IMMUTABLE_TYPES:
+                                    copies.append(copy_value(each))
+                                    break
+                            else:
+                                copies.append(each)
+                        else:
+                            copies.append(copy_value(each))
                         indexes.append(index)
                         if previous_index == index and get_time_s() >= due_s:
                             due_s = step.report_calls(index)

@@ -10,7 +10,7 @@ from typing import Any, Literal
 import numpy as np
 
 from streamscale.engine.operators.base import Operator
-from streamscale.engine.operators.field_usage import find_read_fields
+from streamscale.engine.operators.field_usage import find_read_fields, is_field_expression
 from streamscale.engine.operators.step import ErrorPolicy, OperatorStep
 from streamscale.records.batch import Batch
 from streamscale.records.nesting import find_nesting_errors
@@ -47,6 +47,26 @@ class RecordMapOperator(Operator):
     def read_fields(self) -> frozenset[str] | None:
         """The only fields of a dictionary on which its result depends, if those are known. A dead letter has all."""
         return find_read_fields(self._function) if self.on_error == "fail" else None
+
+    @cached_property
+    def is_expression(self) -> bool:
+        return self._result_kind != "flat_map" and is_field_expression(self._function, self.keeps_records)
+
+    def evaluate_expression(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
+        """Like process_records, without copies or a clock. It needs is_expression, and a slice of decoded JSON.
+
+        Nothing else may refer to a mutable object in records, and the same then holds for the output.
+        """
+        function = self._function
+        try:
+            results = [function(record) for record in records.batch.to_records()]
+        except Exception:
+            results = []
+        if not results:
+            return self.process_records(records, step)  # It repeats the calls, and handles their errors.
+        if time.monotonic() >= step.progress_due_s:
+            step.report_calls(len(results))
+        return build_output(records, results, self._result_kind, step, self.on_error)
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> OrderedBatch:
         copy_functions: dict[ResultKind, Callable[[Any], Any]] = {"map": copy_result, "flat_map": step.copy_emitted}

@@ -55,6 +55,7 @@ def build_type_check(type_info: inspect.Type) -> TypeCheck:
 
 def build_flat_check(type_info: inspect.Type) -> Callable[[Any], bool]:
     """Return the TypeCheck for a single value. It is three times as fast, but only conclusive for scalar fields."""
+    value_type: Any
     try:
         value_type, check = _build_member_check(type_info, ())
     except _UnsupportedTypeError:

@@ -7,7 +7,7 @@ from streamscale.engine.operators.base import Operator
 from streamscale.engine.operators.step import OperatorStep
 from streamscale.engine.worker.dead_letters import complete_dead_letter
 from streamscale.engine.worker.environment import WorkerEnvironment
-from streamscale.engine.worker.key_functions import replace_keys
+from streamscale.engine.worker.key_functions import may_modify_records, replace_keys
 from streamscale.engine.worker.tasks import (
     Epoch,
     TaskQueue,
@@ -30,6 +30,10 @@ class OutputSender:
         epoch.unprocessed_count -= 1
         counters.records_out += len(output or ())
         vertices, step.input_snapshot = self._environment.job.vertices, None
+        is_exclusive = False
+        if output and output.is_exclusive:
+            is_exclusive = not any(edge.get_keys and may_modify_records(edge.get_keys) for edge in plan.outputs)
+            output.is_exclusive = False  # The receiver's functions may keep its records.
         outputs = [
             replace_keys(output, edge.get_keys, vertices[edge.operator_index], step, len(plan.outputs) > 1)
             if output and edge.get_keys
@@ -52,7 +56,7 @@ class OutputSender:
                 and len(outputs) == 1
                 and not has_batch_function
                 and edge.shuffle.has_only_receiver(epoch.plan.addresses[self._environment.slot])
-                and has_exclusive_records(records.batch)
+                and (is_exclusive or has_exclusive_records(records.batch))
             ):
                 inbox = self._tasks.inboxes[epoch.command.epoch, edge.operator_index]
                 inbox.message_count += 1

@@ -6,6 +6,7 @@ while it is in the CPU cache, which an epoch's records exceed. See journal/per-r
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import takewhile
 
 from streamscale.engine.operators.stateless import RecordMapOperator
 from streamscale.engine.operators.step import OperatorStep
@@ -39,19 +40,22 @@ def run_source_chain(
     """Return the output of the last link. switch_operator gets the index of each operator before it runs."""
     slice_length = max(1, _SLICE_BYTES * len(encoded) // estimate_batch_bytes(encoded.batch))
     field_names, outputs = _find_needed_fields([link.operator for link in links]), []
+    expression_count = len(list(takewhile(lambda link: link.operator.is_expression, links)))
     for start in range(0, len(encoded), slice_length):
         end, sender_index = min(start + slice_length, len(encoded)), source_step.operator_index
         records = reader.decode_records(encoded.slice_records(start, end), field_names, source_step.dead_letters)
         epoch.meter.counters[sender_index].records_in += len(records)
-        for link in links:
+        for index, link in enumerate(links):
             if not records:
                 break
             epoch.meter.counters[sender_index].records_out += len(records)
             switch_operator(sender_index := link.step.operator_index)
-            records = _run_link(link, records, epoch, end / len(encoded))
+            records = _run_link(link, records, epoch, end / len(encoded), index < expression_count)
         outputs.append(records)
         switch_operator(source_step.operator_index)
-    return concatenate_ordered(outputs)
+    if output := concatenate_ordered(outputs):
+        output.is_exclusive = expression_count == len(links)
+    return output
 
 
 def _find_needed_fields(operators: list[RecordMapOperator]) -> frozenset[str] | None:
@@ -66,13 +70,15 @@ def _find_needed_fields(operators: list[RecordMapOperator]) -> frozenset[str] | 
     return None
 
 
-def _run_link(link: ChainLink, records: OrderedBatch, epoch: Epoch, decoded_fraction: float) -> OrderedBatch:
+def _run_link(
+    link: ChainLink, records: OrderedBatch, epoch: Epoch, decoded_fraction: float, is_expression: bool
+) -> OrderedBatch:
     step, counters = link.step, epoch.meter.counters[link.step.operator_index]
     step.expected_call_count = round((step.loop_start_count + len(records)) / decoded_fraction)
     if link.guard:
         link.guard.set_records(records)
     with step.count_records(counters, len(records)):
-        output = link.operator.process_records(records, step)
+        output = (link.operator.evaluate_expression if is_expression else link.operator.process_records)(records, step)
     step.loop_start_count += len(records)
     step.input_snapshot = None
     return output
