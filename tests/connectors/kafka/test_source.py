@@ -274,6 +274,7 @@ def test_topic_that_is_recreated_with_a_marker_at_the_last_read_offset_is_read_o
     topic.append_indexes(range(3))
     read_indexes(job := topic.start_job(skip_deleted=True), 3)
     job.readers[0]._source._monitor._topic_id_due_s = math.inf
+    job.readers[0]._source._fetcher.verify_positions([0])  # Otherwise the consumer itself notices the deletion.
     topic.recreate()
     producer = topic.kafka.create_producer(topic.name)
     producer.begin_transaction()
