@@ -111,11 +111,7 @@ class TopicMonitor:
         self._listing, self._is_listed = None, False
         if listing.exception():
             return False
-        partition_count = len(listing.result().partitions)
-        if partition_count > len(self._metadata.partition_numbers):
-            self._refresh = None  # Its reply may be older.
-            self._adopt_metadata(self._query_metadata())
-        self._is_listed = partition_count <= len(self._metadata.partition_numbers)
+        self._is_listed = self._include_partitions(len(listing.result().partitions))
         return self._is_listed
 
     def poll_end_offsets(
@@ -191,7 +187,16 @@ class TopicMonitor:
             self._refresh_at_s = start_s + REFRESH_INTERVAL_S
         elif _get_topic_id(description) not in ("", self._metadata.topic_id):
             self.refresh_topic_id()
+        else:
+            self._include_partitions(len(description.result().partitions))
         return True
+
+    def _include_partitions(self, partition_count: int) -> bool:
+        """Query the metadata if it has fewer partitions than partition_count. Return whether it has them all now."""
+        if partition_count > len(self._metadata.partition_numbers):
+            self._refresh = None  # Its reply may be older.
+            self._adopt_metadata(self._query_metadata())
+        return partition_count <= len(self._metadata.partition_numbers)
 
     def _matches_metadata(self, description: Future[Any]) -> bool:
         """Return False also while a partition is unavailable, because only a full query renews the client's cache."""

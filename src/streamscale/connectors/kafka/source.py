@@ -145,6 +145,12 @@ class KafkaSource(JsonSource):
             if name not in known and name not in known_without_ids and _remove_topic_id(name) not in known
         ]
 
+    def may_have_new_partitions(self) -> bool | None:
+        """A poll that finds input also learns the partition count. A merge needs request_listing instead."""
+        if self.merges_by_event_time or not self._listed_count:
+            return None
+        return len(self._monitor.poll_metadata().partition_numbers) > self._listed_count or None
+
     def request_listing(self) -> bool:
         return self._monitor.request_listing()
 
