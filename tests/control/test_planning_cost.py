@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from streamscale.control import cycle
+from streamscale.control import cycle, loop
+from streamscale.control.grants import SlotGrants
 from streamscale.control.pending_moves import MAX_AGE_S
 from streamscale.scheduler import candidates, levelling
 from tests.support.fake_cluster import CAPACITY, STARTUP_S, FakeCluster, start_cluster
@@ -64,3 +65,26 @@ def test_passes_over_a_job_do_not_grow_with_its_size(monkeypatch, subtask_count)
     calls = count_calls(monkeypatch, levelling, "select_workers")
     cluster.run_cycles(1)
     assert 0 < len(calls) <= 40
+
+
+def test_measurements_of_many_jobs_enter_the_ledger_over_several_cycles(monkeypatch):
+    cluster = start_cluster({f"job{index}": (1, 0.1) for index in range(10)}, max_nodes=1)
+    monkeypatch.setattr(loop, "MAX_REMEASURED_JOB_COUNT", 4)
+    for name in cluster.views:
+        cluster.set_decision(name, 1, 0.15)
+        cluster.loop.evaluate_job(name, None, cluster.now_s + 1)
+    for expected_count in (4, 8, 10):
+        cluster.loop.plan_cycle(list(cluster.nodes.values()), cluster.now_s + 1)
+        assert (
+            sum(each.reserved_slots > 0.1 for each in cluster.loop.get_node_footprints("n0").values()) == expected_count
+        )
+
+
+def test_jobs_that_wait_for_their_start_are_admitted_once(monkeypatch):
+    cluster = FakeCluster()
+    for index in range(20):
+        cluster.submit_job(f"job{index}", 1, 0.1)
+    calls = count_calls(monkeypatch, SlotGrants, "_admit_job")
+    for now_s in range(3):
+        cluster.loop.plan_cycle([], now_s, max_start_count=2)
+    assert len(calls) == 20

@@ -140,14 +140,17 @@ class SlotGrants:
                 del self._held_jobs[job_class]
                 selected |= {name: cycle.jobs[name] for name in sorted(held.names) if name in self.start_needs}
         ordered = sorted(selected.values(), key=get_priority_index)
-        for job in ordered:
-            if not job.view.placement:
-                self._remove_request(job.view.name)
-        starting_jobs = []
-        for job in ordered:
-            if not job.view.placement:
-                with isolate_errors(job.view.name, cycle.errors):
-                    starting_jobs += [job] if self._admit_job(job) else []
+        unplaced_jobs, starting_jobs = [job for job in ordered if not job.view.placement], []
+        priorities = {job.view.settings.priority for job in unplaced_jobs}.union(+self._priority_counts)
+        if len(priorities) <= 1 and not (self.team_quotas or self.grants) and self.max_start_index == math.inf:
+            # Nothing limits a start, so the thousands of jobs that can be waiting for their turn stay admitted.
+            requests = self._cluster_pool.requests
+            unplaced_jobs = [job for job in unplaced_jobs if job.view.name not in requests or job.view.is_preempted]
+        for job in unplaced_jobs:
+            self._remove_request(job.view.name)
+        for job in unplaced_jobs:
+            with isolate_errors(job.view.name, cycle.errors):
+                starting_jobs += [job] if self._admit_job(job) else []
         for job in starting_jobs:
             with isolate_errors(job.view.name, cycle.errors):
                 self._reduce_start(job, cycle.now_s)

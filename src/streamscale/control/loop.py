@@ -1,5 +1,6 @@
 """The control loop: views of jobs and nodes go in, a plan comes out. It reads no clock and does no I/O."""
 
+import itertools
 import math
 from collections.abc import Callable, Collection, Sequence
 
@@ -22,6 +23,7 @@ from streamscale.control.provisioning import Provisioner, SpareStatus, is_reques
 from streamscale.control.refusals import RefusingNodes
 from streamscale.control.resizing import (
     Resizer,
+    defer_start,
     get_queue_position,
     has_catch_up_subtasks,
     is_only_catching_up,
@@ -34,6 +36,9 @@ from streamscale.control.transfers import TransferringNodes
 from streamscale.control.views import ClusterSettings, JobView, NodeView
 from streamscale.scheduler.demand import Footprint, get_total_slots
 from streamscale.scheduler.ledger import SLOW_NODE_SPEED, Ledger
+
+# A cycle enters the new measurements of this many jobs that need no rescale in the ledger. The others follow in turn.
+MAX_REMEASURED_JOB_COUNT = 2500
 
 
 class ControlLoop:
@@ -68,6 +73,7 @@ class ControlLoop:
         self._plan = CyclePlan()
         self.planned_jobs: set[str] = set()  # the latest cycle depends on their decisions
         self._changed_jobs: set[str] = set()  # their footprints in the ledger are out of date
+        self._remeasured_jobs: dict[str, None] = {}  # the same, if only their loads have changed; oldest first
         self._jobs_on_unknown_nodes: set[str] = set()
         self._jobs_on_suspect_nodes: set[str] = set()
         self._resizing_jobs: set[str] = set()
@@ -130,6 +136,7 @@ class ControlLoop:
         """Forget a job whose workers have stopped."""
         self.jobs.pop(name, None)
         self._outcomes.pop(name, None)
+        self._remeasured_jobs.pop(name, None)
         self._planned_growth_slots.pop(name, None)
         self._recorded_outcomes.pop(name, None)
         self._shortages.remove_job(name)
@@ -150,7 +157,7 @@ class ControlLoop:
             if metrics is not None and metrics.generation == job.view.generation:
                 metrics = self._normalize_metrics(job, metrics, now_s)
             if job.make_decision(metrics, now_s, self.settings):
-                self._changed_jobs.add(name)
+                self._remeasured_jobs[name] = None
             if self.grants.record_job(job):
                 job.update_environment(self._build_environment(job.view))
                 job.make_decision(None, now_s, self.settings)
@@ -312,6 +319,12 @@ class ControlLoop:
         ledger.set_stragglers(self._stragglers.update_speeds(now_s))
         ledger.fluctuating_node_ids = self.node_speeds.list_fluctuating_nodes()
         self._changed_jobs |= ledger.set_speeds(self.node_speeds.get_planning_speeds())
+        remeasured = self._remeasured_jobs
+        for name in (self._resizing_jobs & remeasured.keys()).union(
+            itertools.islice(remeasured, MAX_REMEASURED_JOB_COUNT)
+        ):
+            del remeasured[name]
+            self._changed_jobs.add(name)
 
     def _update_footprints(self, yield_control: Callable[[], None]) -> None:
         ledger, names, self._changed_jobs = self._ledger, self._changed_jobs, set()
@@ -346,6 +359,8 @@ class ControlLoop:
 
         def resize_jobs(is_catching_up: bool) -> None:
             for job in jobs:
+                if (is_catching_up and not job.view.placement) or defer_start(cycle, job):
+                    continue
                 with isolate_errors(job.view.name, cycle.errors):
                     index = get_priority_index(job)
                     allow_catch_up = all(

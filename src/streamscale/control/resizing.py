@@ -127,10 +127,19 @@ def _must_keep_size(cycle: Cycle, job: ManagedJob) -> bool:
     return job.is_losing_nodes(cycle.now_s, cycle.settings.node_startup_s) and is_optional and job.is_scaling_down
 
 
-def _plan_start(cycle: Cycle, job: ManagedJob) -> None:
-    if cycle.remaining_start_count <= 0:
+def defer_start(cycle: Cycle, job: ManagedJob) -> bool:
+    """Return whether job has no placement, and must wait for a later cycle because this one starts no further job."""
+    if (
+        is_deferred := cycle.remaining_start_count <= 0
+        and not job.view.placement
+        and job.view.name not in cycle.pending
+    ):
         cycle.deferred_starts.append(job)
-    elif reconcile_moves(cycle, [Move(job, "start", "The job was submitted.", job.demand)]):
+    return is_deferred
+
+
+def _plan_start(cycle: Cycle, job: ManagedJob) -> None:
+    if reconcile_moves(cycle, [Move(job, "start", "The job was submitted.", job.demand)]):
         cycle.remaining_start_count -= 1
 
 

@@ -142,8 +142,8 @@ class AutoscalingDriver:
     def has_pending_changes(self) -> bool:
         return bool(self._table.changed_names) or self.loop.has_pending_resizes
 
-    async def run_cycle(self) -> None:
-        """Plan and apply one cycle. Until it returns, jobs are evaluated only through request_evaluation."""
+    async def run_cycle(self) -> float:
+        """Plan and apply one cycle, and return the CPU time of its planning. Meanwhile, use request_evaluation."""
         async for name in iterate_in_time_slices(list(self._table.changed_names)):
             with isolate_errors(name, self._errors):
                 self._update_view(self._table.jobs[name], time.time())
@@ -157,6 +157,7 @@ class AutoscalingDriver:
         plan_cycle = partial(self.loop.plan_cycle, self._nodes.get_views(), now_s, max_start_count)
         async with self._interleaver.run_cycle(plan_cycle) as plan:
             await self._apply_plan(plan, used_node_ids, now_s)
+        return self._interleaver.planning_cpu_s
 
     async def _apply_plan(self, plan: CyclePlan, used_node_ids: set[str], now_s: float) -> None:
         async for name, outcome in iterate_in_time_slices(plan.decisions):

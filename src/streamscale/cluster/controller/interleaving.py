@@ -23,6 +23,7 @@ class Interleaver:
     ) -> None:
         """must_defer returns whether a job must not be evaluated until the cycle in progress has been applied."""
         self._evaluate_job, self._must_defer, self._tasks = evaluate_job, must_defer, tasks
+        self.planning_cpu_s = 0.0  # of the latest cycle
         self._is_in_cycle = self._is_thread_running = False
         # Ordered sets.
         self._queued_names: dict[str, None] = {}
@@ -46,8 +47,14 @@ class Interleaver:
             if self._queued_names and time.monotonic() >= self._next_suspension_s:
                 asyncio.run_coroutine_threadsafe(self._evaluate_during_suspension(), event_loop).result()
 
+        def run_thread() -> CyclePlan:
+            started_s = time.thread_time()
+            plan = plan_cycle(yield_control)
+            self.planning_cpu_s = time.thread_time() - started_s
+            return plan
+
         self._is_in_cycle = self._is_thread_running = True
-        plan = await asyncio.to_thread(plan_cycle, yield_control)
+        plan = await asyncio.to_thread(run_thread)
         self._is_thread_running = False
         yield plan
         self._is_in_cycle = False

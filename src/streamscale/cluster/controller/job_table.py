@@ -84,12 +84,20 @@ class JobTable:
         self.priority_names.discard(name)
 
     async def update_record(
-        self, name: str, transform: Callable[[JobRecord | None], JobRecord], token: ChangeToken | None = None
+        self,
+        name: str,
+        transform: Callable[[JobRecord | None], JobRecord],
+        token: ChangeToken | None = None,
+        expects_no_record: bool = False,
     ) -> bool:
-        """Apply an idempotent transform to the record, or to None if there is none. Return whether it changed."""
+        """Apply an idempotent transform to the record, or to None if there is none. Return whether it changed.
+
+        With expects_no_record, the first write is not preceded by a read. It conflicts if there is a record.
+        """
         has_written = False
         while True:
-            await self.read_record(name)
+            if has_written or name in self.jobs or not expects_no_record:
+                await self.read_record(name)
             job = self.jobs.get(name)
             if job and token and token.is_applied(job.record):
                 return has_written

@@ -40,11 +40,11 @@ from streamscale.storage.base import ObjectStore, StoreError
 from streamscale.transport.credentials import Credentials
 
 TICK_INTERVAL_S = 0.1
-# Planning pauses for this multiple of its own duration, which leaves time for the evaluation of many jobs.
+# Planning pauses for this multiple of its CPU time, which leaves the core to summaries, evaluations and the API.
 PLANNING_PAUSE_FACTOR = 4.0
-PLANNING_PAUSE_PER_JOB_S = 0.0015  # beyond its own duration, at most
+PLANNING_PAUSE_PER_JOB_S = 0.0015  # beyond that CPU time, at most
 MAX_PLANNING_PAUSE_S = 3.0
-# The median of this many cycles limits that duration, so that no job waits for a pause after a wide job's search.
+# The median of this many cycles limits that time, so that no job waits for a pause after a wide job's search.
 PLANNING_PAUSE_CYCLE_COUNT = 5
 # The pause is extended up to this multiple while no job has changed or waits for a placement.
 IDLE_PLANNING_PAUSE_FACTOR = 20.0
@@ -140,17 +140,16 @@ class Leader:
             await asyncio.sleep(TICK_INTERVAL_S)
 
     async def _plan_cycles(self) -> None:
-        durations_s = deque[float](maxlen=PLANNING_PAUSE_CYCLE_COUNT)
+        cpu_times_s = deque[float](maxlen=PLANNING_PAUSE_CYCLE_COUNT)
         while True:
             async with self._cycle_lock:
                 started_s = time.monotonic()
                 self.driver.loop.grants.team_quotas = self.teams.slot_quotas
-                await self.driver.run_cycle()
+                cpu_times_s.append(await self.driver.run_cycle())
                 duration_s = time.monotonic() - started_s
             if duration_s > SLOW_CYCLE_S:
                 logger.warning("slow planning cycle", duration_s=duration_s)
-            durations_s.append(duration_s)
-            await asyncio.sleep(compute_planning_pause_s(durations_s, len(self.table.jobs)))
+            await asyncio.sleep(compute_planning_pause_s(cpu_times_s, len(self.table.jobs)))
             due_s = started_s + min(duration_s * IDLE_PLANNING_PAUSE_FACTOR, MAX_IDLE_PLANNING_PAUSE_S)
             while (remaining_s := due_s - time.monotonic()) > 0 and not self.driver.has_pending_changes():
                 await asyncio.sleep(min(remaining_s, TICK_INTERVAL_S))
@@ -281,10 +280,10 @@ class Leader:
                     self.archive.add_entry(name, create_entry(now_s, "refuse", reason))
 
 
-def compute_planning_pause_s(durations_s: Sequence[float], job_count: int) -> float:
-    """durations_s has those of the latest cycles, oldest first."""
-    duration_s = min(durations_s[-1], statistics.median_low(durations_s))
-    pause_s = min(duration_s * PLANNING_PAUSE_FACTOR, duration_s + job_count * PLANNING_PAUSE_PER_JOB_S)
+def compute_planning_pause_s(cpu_times_s: Sequence[float], job_count: int) -> float:
+    """cpu_times_s has those of the latest cycles, oldest first."""
+    cpu_s = min(cpu_times_s[-1], statistics.median_low(cpu_times_s))
+    pause_s = min(cpu_s * PLANNING_PAUSE_FACTOR, cpu_s + job_count * PLANNING_PAUSE_PER_JOB_S)
     return min(max(TICK_INTERVAL_S, pause_s), MAX_PLANNING_PAUSE_S)
 
 

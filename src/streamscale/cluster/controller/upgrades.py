@@ -329,9 +329,10 @@ class Upgrades:
         if is_preview:
             validate_record_size(base, changed := transform_record(base))
             return None if changed == base else changed
+        is_new = not base.program.path
         # A refused change stores nothing.
         await asyncio.to_thread(self._store.put, transform_record(base).program.path, program_content)
-        if not await self._table.update_record(base.name, transform_record, token):
+        if not await self._table.update_record(base.name, transform_record, token, is_new):
             return None
         record = self._table.jobs[base.name].record
         unused_paths = _get_program_paths(base) - _get_program_paths(record)
