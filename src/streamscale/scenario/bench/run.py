@@ -87,7 +87,8 @@ class BenchRun:
         self.drained_s = 0.0
         self.busy_slot_s = 0.0
         self.unreadable_record_count = 0
-        self.resources = cluster.local and ResourceMonitor(cluster.local, cluster.etcd, get_node_capacity(scenario))
+        capacity = get_node_capacity(scenario)
+        self.resources = ResourceMonitor(cluster.local, cluster.etcd, capacity) if cluster.local else None
         self._submitter = JobSubmitter(scenario, cluster, policy, rescale_mode)
         self._display = display
 
