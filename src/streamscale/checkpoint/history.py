@@ -4,7 +4,6 @@ Layout: the index's length, the index, the blocks. Reading one job of a shared s
 """
 
 import struct
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
@@ -48,23 +47,22 @@ def remove_segments(commit: JobCommit) -> JobCommit:
     return msgspec.structs.replace(commit, checkpoint=checkpoint)
 
 
-def fold_entries(entries: Iterable[Manifest]) -> CommitsByJob:
-    commits: CommitsByJob = {}
-    for entry in entries:
-        for commit in entry.commits:
-            commits.setdefault(commit.job, []).append((entry.sequence, remove_segments(commit)))
-    return commits
+def fold_entry(entry: Manifest, commits: CommitsByJob) -> None:
+    for commit in entry.commits:
+        commits.setdefault(commit.job, []).append((entry.sequence, remove_segments(commit)))
 
 
 def encode_history(history: History) -> bytes:
     index = HistoryIndex({}, history.term_number, history.checksums)
-    blocks = bytearray()
+    blocks, offset = [], 0
     for job, commits in history.commits.items():
         data = encode_versioned(commits, LOG_FORMAT.get_written_version())
-        index.blocks[job] = HistoryBlock(len(blocks), len(data))
-        blocks += data
+        index.blocks[job] = HistoryBlock(offset, len(data))
+        blocks.append(data)
+        offset += len(data)
     encoded_index = encode_versioned(index, LOG_FORMAT.get_written_version())
-    return _INDEX_LENGTH.pack(len(encoded_index)) + encoded_index + blocks
+    # With inline output the blocks can have hundreds of MB. Unlike a concatenation, this copy releases the GIL.
+    return b"".join([_INDEX_LENGTH.pack(len(encoded_index)), encoded_index, *blocks])
 
 
 def read_history(store: ObjectStore, path: str, job: str | None = None) -> History:

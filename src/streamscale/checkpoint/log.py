@@ -15,7 +15,7 @@ from typing import NamedTuple, Self
 
 from streamscale.checkpoint.chain import LogTail
 from streamscale.checkpoint.deletions import write_deletions
-from streamscale.checkpoint.history import History, encode_history, fold_entries
+from streamscale.checkpoint.history import CommitsByJob, History, encode_history, fold_entry
 from streamscale.checkpoint.layout import SHARD_MARKER_PREFIX, EntryKey, ShardObjects
 from streamscale.checkpoint.legacy_entries import SEAL
 from streamscale.checkpoint.lineage import generate_term_id
@@ -61,7 +61,9 @@ class ManifestLog:
         self.objects = objects
         self._format_version = format_version  # of all entries of the term, as its claim says
         self.state = state = replica.state
-        self._unfolded = [entry.manifest for entry in replica.applied_entries]
+        self._history_commits: CommitsByJob = {}  # since the latest fold
+        for applied in replica.applied_entries:
+            fold_entry(applied.manifest, self._history_commits)
         # Of the latest fold, and of each unfolded entry.
         self._checksums = [replica.snapshot_position.checksum, *(entry.checksum for entry in replica.applied_entries)]
         self._folds: deque[_Fold] = deque()
@@ -180,12 +182,12 @@ class ManifestLog:
 
     def _advance_state(self, entry: Manifest, checksum: int) -> None:
         self.state.apply_entry(entry, checksum)
-        self._unfolded.append(entry)
+        fold_entry(entry, self._history_commits)
         self._checksums.append(checksum)
         if entry.sequence % self.objects.snapshot_interval == 0:
-            history = History(fold_entries(self._unfolded), entry.term.number, self._checksums)
+            history = History(self._history_commits, entry.term.number, self._checksums)
             self._folds.append(_Fold(self.state.position, history, self.state.encode_snapshot()))
-            self._unfolded, self._checksums = [], [checksum]
+            self._history_commits, self._checksums = {}, [checksum]
 
     def _truncate(self, position: LogPosition) -> None:
         objects, last_key = self.objects, EntryKey(position.term_number, position.sequence)

@@ -98,7 +98,7 @@ def test_unread_input_is_read_at_the_next_second():
 
 @pytest.mark.parametrize("record", [RECORD, replace(RECORD, is_interval_chosen=True)])
 def test_idle_job_is_polled(record):
-    epoch_times_s, poll_times_s = run_schedule(lambda _: EpochDone(0, 0), 100, record)
+    epoch_times_s, poll_times_s = run_schedule(lambda _: EpochDone(0, 0), 200, record)
     assert all(MAX_POLLING_S <= gap_s <= MAX_POLLING_S + 3 for gap_s in list_gaps_s(epoch_times_s))
     assert set(list_gaps_s(sorted(epoch_times_s + poll_times_s))) == {1 if record.has_fixed_interval else 3}
 
@@ -150,6 +150,15 @@ def test_held_back_timer_prevents_polls_until_the_idle_timeout_has_passed():
     report = EpochDone(0, 0, source_times=times, due_ranges={"timed": [DueRange(3000, 3000, 1)]})
     _, poll_times_s = run_schedule(lambda _: report)
     assert IDLE_TIMEOUT_S + 6 < poll_times_s[0] < IDLE_TIMEOUT_S + 15
+
+
+@pytest.mark.parametrize("start_s", [10.1, 11.1, 12.1])
+def test_last_epoch_of_a_backlog_is_committed_at_the_next_second(start_s):
+    schedule = LongEpochSchedule()
+    schedule.update_period(RECORD, 0.01, 100, is_steady=False)
+    assert not schedule.start_epoch(start_s, is_checkpoint_due=False)
+    schedule.update_period(RECORD, 0.01, 100, is_steady=True)
+    assert schedule.get_next_start_s(math.ceil(start_s), is_settled=False) == math.ceil(start_s)
 
 
 def test_unanswered_poll_is_followed_by_an_epoch():

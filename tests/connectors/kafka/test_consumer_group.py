@@ -105,6 +105,7 @@ def test_epoch_reuses_only_a_poll_that_followed_its_command(topic, monkeypatch):
     with mock.patch.object(reader._source, "get_end_offsets", wraps=reader._source.get_end_offsets) as poll:
         for steps, expected_count in [
             ((reader.expect_epoch, reader.poll_end_offsets), 1),
+            ((reader.expect_epoch, reader.poll_end_offsets, reader.poll_end_offsets), 1),
             ((reader.poll_end_offsets, reader.expect_epoch), 2),
             ((reader.poll_end_offsets,), 2),
         ]:

@@ -387,6 +387,8 @@ class SourceReader:
         return self._source.describe_partition(name)
 
     def poll_end_offsets(self) -> None:
+        if self._has_recent_early_poll():
+            return
         watermark_ms = self._source.get_append_watermark_ms() if self._expects_epoch else None
         self._poll_partitions(self.partitions)
         if self._expects_epoch:
@@ -497,10 +499,14 @@ class SourceReader:
                 )
 
     def _take_early_poll(self) -> _EarlyPoll | None:
-        poll, self._early_poll, self._expects_epoch = self._early_poll, None, False
-        if poll is None or time.monotonic() > poll.finished_at_s + _MAX_EARLY_POLL_AGE_S:
-            return None
-        return poll if poll.partition_names == [each.name for each in self.partitions] else None
+        poll = self._early_poll if self._has_recent_early_poll() else None
+        self._early_poll, self._expects_epoch = None, False
+        return poll
+
+    def _has_recent_early_poll(self) -> bool:
+        if (poll := self._early_poll) is None or time.monotonic() > poll.finished_at_s + _MAX_EARLY_POLL_AGE_S:
+            return False
+        return poll.partition_names == [each.name for each in self.partitions]
 
     def _refresh_partitions(self, is_polled: bool = False) -> None:
         """Find the offsets of the partitions that are new, deleted or re-created, and those with unread input."""

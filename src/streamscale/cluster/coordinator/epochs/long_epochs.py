@@ -20,7 +20,7 @@ _RESERVE_S = 2.0
 # A job becomes small below the first load, in busy slots, and stays so up to the second.
 _SMALL_SLOTS, _MAX_SMALL_SLOTS = 0.05, 0.07
 # Compactions, key group sizes and the warnings of sources wait for an epoch.
-MAX_POLLING_S = 30.0
+MAX_POLLING_S = 60.0
 _TIME_TOLERANCE_S = 1e-4
 
 
@@ -41,6 +41,7 @@ class LongEpochSchedule:
         self._poll_started_at_s: float | None = None  # while a reply is outstanding
         self._poll_count = 0
         self._has_polled_input = False
+        self._was_checkpoint = True  # the latest epoch
         self._is_checkpoint_deferred = False  # from the latest epoch to its follow-up
         self._follow_up_count = 0  # the epochs since the last tick that only fire results
         # From the latest epoch's report, until the next epoch starts.
@@ -76,7 +77,8 @@ class LongEpochSchedule:
         """Return when the next epoch or poll starts. is_settled is whether all work is committed and published."""
         if self._needs_checkpoint:
             return -math.inf
-        if not self.period_s:
+        # The last epochs of a backlog are no checkpoints, and their records must not wait for another period.
+        if not self.period_s or (self._lengthens_epochs and not self._was_checkpoint):
             return paced_start_s
         if self._poll_started_at_s is not None:  # A worker that does not reply must show as a stalled epoch.
             return self._poll_started_at_s + self.period_s
@@ -112,7 +114,8 @@ class LongEpochSchedule:
         self._has_polled_input = self._needs_follow_up = False
         self._unread_since_s = self._results_expected_at_s = math.inf
         self._may_poll_until_s = -math.inf
-        return is_forced or (is_checkpoint_due and not self._is_checkpoint_deferred)
+        self._was_checkpoint = is_forced or (is_checkpoint_due and not self._is_checkpoint_deferred)
+        return self._was_checkpoint
 
     def record_epoch(self, epoch: OpenEpoch, total: EpochDone, record: JobRecord) -> None:
         """Learn from the latest epoch that was started."""
