@@ -237,6 +237,7 @@ class WorkerHarness:
                 close_idle_links=lambda committed: None,
                 wake=lambda: None,
                 read_borrowed_values=self._read_borrowed_values,
+                connect_lenders=lambda addresses: None,
             )
             budget = SlotBudget(str(self.directory / "budget"), slot_count=64)
             self.workers[slot] = WorkerRuntime(environment, budget), environment

@@ -1,12 +1,16 @@
 """Proposes to give workers back to the subtasks that a recovery has put on other workers of their groups."""
 
+from collections.abc import Callable
+
 from streamscale.control.cycle import Cycle, Move
 from streamscale.control.horizons import Horizons
 from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import reconcile_moves
+from streamscale.graph.assignment import Slot
 
-# A job that stays fresh waits this long, since a rescale during the recovery's own catch-up would add lag.
-_MIN_DELAY_S = 30.0
+# A job waits this long, since a rescale during the recovery's own catch-up would add lag. A late job does not wait if
+# the replacement lets it catch up this many times as fast. See journal/replacement-cost.md.
+_MIN_DELAY_S, _MIN_SPEEDUP = 30.0, 1.25
 
 
 class LostWorkerObserver:
@@ -25,12 +29,24 @@ class LostWorkerObserver:
         for name in sorted(self._job_names):
             job, horizon_s = cycle.jobs[name], self._horizons.observe_condition(name, 1.0, cycle.now_s)
             is_late = job.autoscaler.is_late()
-            is_due = horizon_s > 0 if is_late else horizon_s >= _MIN_DELAY_S
+            is_due = horizon_s > 0 if is_late and _speeds_up_catch_up(job) else horizon_s >= _MIN_DELAY_S
             if is_due and cycle.is_movable(job) and not job.lacks_metrics and not cycle.postpone_search():
                 move = Move(job, "drain", "A lost node is replaced.", job.demand, max_load=job.overload_limit)
                 if not reconcile_moves(cycle, [move], may_wait=is_late):
                     self._horizons.back_off(name)
         self._horizons.remove_ended_conditions(cycle.now_s)
+
+
+def _speeds_up_catch_up(job: ManagedJob) -> bool:
+    """A job catches up with the idle time of its busiest group, which in a wide job hardly grows by a replacement."""
+
+    def compute_surplus(count_workers: Callable[[tuple[Slot, ...]], int]) -> float:
+        groups = job.current.placement.items()
+        load = max(job.demand[name].reserved_slots / count_workers(slots) for name, slots in groups)
+        return 1 / max(load * job.target_utilization, 1e-6) - 1
+
+    surplus = compute_surplus(lambda slots: len(set(slots)))
+    return surplus <= 0 or compute_surplus(len) >= _MIN_SPEEDUP * surplus
 
 
 def _lacks_workers(job: ManagedJob) -> bool:

@@ -69,6 +69,7 @@ class LocalWorker:
             close_idle_links=lambda committed: None,
             wake=self._wakeup.set,
             read_borrowed_values=_refuse_peer_request,
+            connect_lenders=lambda _: None,
         )
         groups, owners = self.graph.groups, bytes(2 * self.graph.key_group_count)
         assignment = Assignment(_GENERATION, dict.fromkeys(groups, (_SLOT,)), dict.fromkeys(groups, owners))

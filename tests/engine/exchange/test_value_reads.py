@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -30,6 +31,19 @@ async def test_concurrent_requests_get_their_own_values_or_errors(tmp_path, monk
     results = await asyncio.gather(read_rows(4, 1), read_rows(9), read_rows(2), return_exceptions=True)
     assert (results[0], results[2]) == (VALUES[4] + VALUES[1], VALUES[2])
     assert isinstance(results[1], LenderError) and "KeyError(9)" in str(results[1])
+
+
+async def test_read_uses_the_connection_that_was_opened_for_it(tmp_path):
+    lender, borrower = (PeerNetwork(create_credentials(tmp_path), pytest.fail) for _ in range(2))
+    await lender.start("127.0.0.1", "127.0.0.1")
+    lender.on_request = value_reads.ValueServer(lambda *_: [b"value"]).handle_request
+    connect = mock.AsyncMock(wraps=borrower.connect_for_requests)
+    client = value_reads.ValueClient(connect, asyncio.get_running_loop())
+    client.connect_lenders([lender.address] * 2)
+    await asyncio.sleep(0)
+    assert connect.call_count == 1
+    assert await asyncio.to_thread(client.read_values, 0, lender.address, 0, "value", np.array([1])) == b"value"
+    assert connect.call_count == 1
 
 
 async def test_next_attempt_ends_the_wait_for_a_silent_lender(tmp_path):

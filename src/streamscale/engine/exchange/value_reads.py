@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
@@ -121,6 +121,11 @@ class ValueClient:
             while self._links:
                 self._links.popitem()[1].close("the attempt has ended")
 
+    def connect_lenders(self, addresses: Iterable[str]) -> None:
+        """Open the connections that reads will need. Call it on the I/O thread."""
+        for address in addresses:
+            self._get_link(address)
+
     def read_values(self, attempt: int, address: str, operator_index: int, field_name: str, rows: Rows) -> Buffer:
         """Any thread but the I/O thread may call it."""
         request = self._request_values(attempt, address, _Request(operator_index, field_name, rows.tobytes()))
@@ -132,6 +137,9 @@ class ValueClient:
     async def _request_values(self, attempt: int, address: str, request: _Request) -> Buffer:
         if attempt < self._attempt:
             raise ConnectionError("the attempt has ended")
+        return await self._get_link(address).request_values(request)
+
+    def _get_link(self, address: str) -> _LenderLink:
         if address not in self._links or self._links[address].is_closed:
             self._links[address] = _LenderLink(self._connect, address)
-        return await self._links[address].request_values(request)
+        return self._links[address]

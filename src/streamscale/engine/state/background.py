@@ -5,7 +5,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from typing import Any, TypeVar
 
@@ -22,7 +22,9 @@ Result = TypeVar("Result")
 RETRY_TIMEOUT_S = 20.0
 _RETRY_INTERVAL_S = 0.2
 _READ_THREAD_COUNT = 64
-_PEER_THREAD_COUNT = 8
+# An added subtask has dozens of lenders, and its epoch waits for the slowest of each round of requests.
+_PEER_THREAD_COUNT = 32
+_MAX_LOAN_COPY_DELAY_S = 0.25
 _MIN_DOWNLOAD_THREAD_COUNT = 4
 # A moment of idle time must not start all download threads, whose work would then delay the next task. While they
 # share cores with it, parts start this multiple of their CPU time apart. More leaves idle time unused.
@@ -70,6 +72,7 @@ class BackgroundIo:
         thread_count = min(MAX_CONCURRENCY, max(_MIN_DOWNLOAD_THREAD_COUNT, object_store.read_thread_count))
         self._download_executor = ThreadPoolExecutor(thread_count, "state-download")
         self._peer_executor = ThreadPoolExecutor(_PEER_THREAD_COUNT, "state-peer")
+        self._peer_reads: set[Future[Any]] = set()  # the unfinished ones
         self._loan_executor = ThreadPoolExecutor(1, "state-loan")
         # Only one local copy runs at a time, so that reads of records find a short disk queue.
         self._file_executor = ThreadPoolExecutor(1, "state-file")
@@ -83,10 +86,18 @@ class BackgroundIo:
         return self.watch_completion(self._download_executor.submit(function))
 
     def submit_peer_read(self, function: Callable[[], Result]) -> Future[Result]:
-        return self._peer_executor.submit(function)
+        self._peer_reads.add(future := self._peer_executor.submit(function))
+        future.add_done_callback(self._peer_reads.discard)
+        return future
 
     def submit_loan_copy(self, function: Callable[["BackgroundIo"], None]) -> None:
-        self._loan_executor.submit(function, self)
+        """It yields the link to the reads that records wait for."""
+
+        def run_after_reads() -> None:
+            wait(self._peer_reads.copy(), _MAX_LOAN_COPY_DELAY_S)
+            function(self)
+
+        self._loan_executor.submit(run_after_reads)
 
     def submit_warm_copy(self, function: Callable[[], None]) -> Future[None]:
         return self._loan_executor.submit(function)

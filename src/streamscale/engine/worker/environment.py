@@ -45,6 +45,7 @@ class WorkerEnvironment:
     close_idle_links: Callable[[tuple[int, int]], None]
     wake: Callable[[], None]
     read_borrowed_values: Callable[[int, str, int, str, Rows], Buffer]  # ValueClient.read_values, which does block
+    connect_lenders: Callable[[Collection[str]], None]
     # By operator index.
     stores: dict[int, StateStore] = field(default_factory=dict)
     repetitions: dict[str, Repetition] = field(default_factory=dict)  # by sink

@@ -110,6 +110,7 @@ def run_worker(config: WorkerConfig, agent_socket: socket.socket) -> NoReturn:
         close_idle_links=bind_to_io_thread(peers.close_idle_links),
         wake=lambda: inbox.put(None),
         read_borrowed_values=value_client.read_values,
+        connect_lenders=bind_to_io_thread(value_client.connect_lenders),
     )
     segment_server, value_server = SegmentServer(object_store), ValueServer(environment.read_lent_values)
 

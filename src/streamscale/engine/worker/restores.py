@@ -22,6 +22,7 @@ def restore_store(environment: WorkerEnvironment, deploy: Deploy, plan: WorkerPl
         slots, owners = deploy.assignment.placement[operator.group], deploy.assignment.get_owners(operator.group)
         for subtask in set(owners[borrowed].tolist()):
             address = plan.addresses[slots[subtask]]
+            environment.connect_lenders([address])
             store.replace_lender(environment.create_lender(deploy.attempt, address, operator_index))
             if not owned.any():  # It is an added subtask of an interim assignment.
                 store.copy_borrowed_values(borrowed & (owners == subtask))

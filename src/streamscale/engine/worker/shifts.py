@@ -53,7 +53,7 @@ class Shifter:
         self._in_band = in_band
 
     def queue_tasks(self, old_plan: WorkerPlan, new_plan: WorkerPlan, epoch: Epoch) -> None:
-        """The plans have the same assignment."""
+        """The plans have the same assignment. Connections open now, so that the epoch does not wait for them."""
         for task in self._plan_tasks(old_plan, new_plan, epoch) if new_plan is not old_plan else ():
             self._tasks.add_task(task)
 
@@ -116,8 +116,13 @@ class Shifter:
             if new.owned is old.owned or not (has_content or index in self._readers):
                 continue
             if moved := new_plan.split_by_owner(old.group, old.owned & ~new.owned):
+                self._environment.open_links(moved.keys(), 0.0)
                 yield SendTransfersTask(index, epoch, old.group, moved, old.assigned)
             if senders := old_plan.split_by_owner(old.group, new.owned & ~old.owned):
+                if index in self._environment.stores:
+                    self._environment.connect_lenders(
+                        [address for address, key_groups in senders.items() if (key_groups & ~old.assigned).any()]
+                    )
                 # The transfer's in-band watermark applies to all records of the epoch.
                 may_start = isinstance(vertex.implementation, StatefulOperator) and not new_plan.is_in_band(index)
                 kept = old.assigned & old.owned & new.owned if may_start else None
