@@ -55,6 +55,7 @@ def build_scenario(options):
     scenario["events"] = [
         {"at_s": float(at_s), "action": "kill", "target": role, "duration_s": 3} for role, at_s in options.kill
     ]
+    scenario["events"] += [{"at_s": at_s, "action": "pause", "target": "node"} for at_s in options.silence_at_s]
     speeds_name = cluster.pop("node_speeds")
     if options.noisy:
         cluster["node_speeds"] = str(SOURCE_PATH.with_name(speeds_name))
@@ -106,6 +107,7 @@ def build_parser():
     add("--scale", type=float, default=1.1, help="multiplies the parallelism of each forward group")
     add("--rescale-at-s", type=float, default=15)
     add("--kill", nargs=2, action="append", default=[], metavar=("ROLE", "AT_S"), help="a node or the coordinator")
+    add("--silence-at-s", type=float, action="append", default=[], help="a node stops, and is replaced")
     add("--duration-s", type=float, default=60)
     add("--constants", default="{}", help='replaces constants, as in {"graph.transfer.MAX_PEER_COPY_BYTES": 0}')
     return parser
@@ -119,7 +121,7 @@ def main():
         (link_directory := directory / "links").mkdir()
         os.environ.update(tracing.build_tracing_environment(directory / "trace"))
         os.environ.update({links.DIRECTORY_VARIABLE: str(link_directory), links.OVERRIDES_VARIABLE: options.constants})
-        if options.kill:
+        if options.kill or options.silence_at_s:
             os.environ[links.MOVES_VARIABLE] = "1"
         os.environ["PYTHONPATH"] = os.pathsep.join(map(str, [PACKAGE_DIRECTORY / "preload", SOURCE_PATH.parents[2]]))
         wrap_modules(DRIVER_HOOKS)

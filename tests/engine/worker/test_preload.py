@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from streamscale.engine.worker.memory import MemoryBudget
+from streamscale.engine.worker.restores import compute_restore_priorities
 from streamscale.graph.assignment import Slot
 from streamscale.graph.assignment_change import describe_change
 from streamscale.protocol.worker import EpochDone, Preload, RestoreProgress
@@ -60,6 +61,33 @@ def test_restore_after_a_preload_reads_nothing_from_the_store(start_workers):
     run_preload(harness, target)
     progress = finish_recovery(harness, target)
     assert progress.request_count == 0 and progress.preloaded_bytes > 0
+
+
+def test_preload_in_blocks_covers_every_block_of_the_restore(start_workers, monkeypatch):
+    for module, name, value in [("values", "COPY_BYTES", 50_000), ("loading", "STEP_ROW_COUNT", 70)]:
+        monkeypatch.setattr(f"streamscale.engine.state.{module}.{name}", value)
+        monkeypatch.setattr(f"streamscale.engine.state.preloading.{name}", value)
+    harness, target = start_job(start_workers)
+    with mock.patch.object(harness.store, "get_ranges", wraps=harness.store.get_ranges) as get_ranges:
+        run_preload(harness, target)
+        assert get_ranges.call_count > 10
+        get_ranges.reset_mock()
+        harness.kill_worker(LOST)
+        harness.deploy(target)
+        harness.run_until(lambda: harness.get_events(RestoreProgress, is_complete=True))
+        assert get_ranges.call_count == 0
+
+
+def test_later_stages_restore_with_a_lower_priority():
+    def add_stages(stream):
+        stream.process("side", keep_document, state=bytes).sink("side-output")
+        for index in range(5):
+            stream = stream.process(f"stage{index}", keep_document, state=bytes)
+        return stream
+
+    priorities = compute_restore_priorities(define_job([], add_stages)().build_topology())
+    assert [priorities[f"stage{index}"] for index in range(5)] == [1, 1 / 2, 1 / 4, 1 / 8, 1 / 8]
+    assert priorities["side"] == 1
 
 
 def test_restore_includes_checkpoints_after_the_preload(start_workers):

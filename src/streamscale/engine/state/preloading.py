@@ -3,8 +3,9 @@
 Stored objects never change, so a wrong prediction costs only its reads.
 """
 
+import math
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import NamedTuple
@@ -13,9 +14,13 @@ import numpy as np
 
 from streamscale.checkpoint.references import REQUEST_COST_BYTES, ObjectRange, SegmentRef
 from streamscale.engine.state.layout import RowLayout
-from streamscale.engine.state.segments import INCLUDED, is_cheaper_read_whole, read_rows
+from streamscale.engine.state.loading import STEP_ROW_COUNT
+from streamscale.engine.state.segments import INCLUDED, SegmentRows, is_cheaper_read_whole, read_rows
 from streamscale.engine.state.sources import ByteSource
+from streamscale.engine.state.value_files import split_by_size
+from streamscale.engine.state.values import COPY_BYTES
 from streamscale.graph.assignment import KeyGroupMask
+from streamscale.protocol.download_limit import MAX_CONCURRENCY
 from streamscale.storage.base import RangeReader, StoreError, merge_ranges
 
 # The downloads stay in memory for this long, which covers the detection of a failure and the restore.
@@ -41,10 +46,15 @@ class PreloadingReader:
         self._max_bytes = max_bytes
         self._preload: _Preload | None = None
 
-    def preload_segments(self, segments: Sequence[tuple[SegmentRef, KeyGroupMask, RowLayout]]) -> None:
-        """Replace any earlier preload by one of the rows and values of each segment's key groups."""
+    def preload_segments(
+        self, segments: Sequence[tuple[SegmentRef, KeyGroupMask, RowLayout]], priority: float = 1.0
+    ) -> None:
+        """Replace any earlier preload by one of the rows and values of each segment's key groups.
+
+        A saturated store or link serves concurrent reads alike, so priority, at most 1, scales their number.
+        """
         self.discard_preload()
-        self._preload = _Preload(self._reader, self._max_bytes)
+        self._preload = _Preload(self._reader, self._max_bytes, math.ceil(priority * MAX_CONCURRENCY))
         self._preload.start_reads(segments)
 
     def stop_preload(self) -> None:
@@ -63,9 +73,22 @@ class PreloadingReader:
         return self._reader.get_ranges(path, ranges)
 
 
+def _list_value_spans(rows: SegmentRows, layout: RowLayout) -> Iterator[tuple[int, int]]:
+    """Yield (start, end) in the segment. They follow the blocks of a restore, whose reads each need a single span."""
+    for first_row in range(0, len(rows.records), STEP_ROW_COUNT):
+        for name in layout.value_fields:
+            references = rows.records[name][first_row : first_row + STEP_ROW_COUNT]
+            references = references.compress(references["location"] >= INCLUDED)
+            ranges = np.column_stack([references["location"] + (rows.values_offset - INCLUDED), references["length"]])
+            for part in split_by_size(ranges[:, 1], COPY_BYTES) if len(ranges) else ():
+                yield from zip(*merge_ranges(ranges[part].tolist()), strict=True)
+
+
 class _Preload:
-    def __init__(self, reader: RangeReader, max_bytes: int) -> None:
+    def __init__(self, reader: RangeReader, max_bytes: int, block_thread_count: int) -> None:
         self.is_stopped = False
+        # Its threads end once nothing refers to it.
+        self._block_executor = ThreadPoolExecutor(min(block_thread_count, reader.read_thread_count), "state-block")
         self._reader = reader
         self._free_bytes = max_bytes
         self._spans: dict[str, list[_Span]] = {}  # by path
@@ -104,12 +127,12 @@ class _Preload:
             ):
                 source.read_ranges([(0, location.length)])
             rows = read_rows(source, location.length, segment.info, key_groups, layout)
-            for name in layout.value_fields:
-                references = rows.records[name].compress(rows.records[name]["location"] >= INCLUDED)
-                offsets = references["location"] + (rows.values_offset - INCLUDED)
-                ranges = np.column_stack([offsets, references["length"]]).tolist()
-                for start, end in zip(*merge_ranges(ranges), strict=True):
-                    self._download_span(location.path, location.offset + start, location.offset + end)
+            for start, end in _list_value_spans(rows, layout):
+                span = location.path, location.offset + start, location.offset + end
+                if end - start <= REQUEST_COST_BYTES:
+                    self._download_span(*span)
+                else:
+                    self._block_executor.submit(self._download_span, *span)
 
     def _read_ranges(self, location: ObjectRange, relative_ranges: Ranges) -> list[bytes]:
         ranges = [(location.offset + offset, length) for offset, length in relative_ranges]

@@ -102,7 +102,13 @@ class StateStore(StateAccess):
         return not (owned ^ held).any() or (is_intact and self._loans.has_loans(epoch, owned & ~held, held & ~owned))
 
     def restore(
-        self, epoch: int, owned: KeyGroupMask, segments: list[SegmentRef], lazy: bool, held: KeyGroupMask | None = None
+        self,
+        epoch: int,
+        owned: KeyGroupMask,
+        segments: list[SegmentRef],
+        lazy: bool,
+        held: KeyGroupMask | None = None,
+        read_weight: float = 1.0,
     ) -> None:
         """Return to the committed checkpoint at epoch, loading only the key groups without a valid local copy.
 
@@ -113,7 +119,7 @@ class StateStore(StateAccess):
         downloaded them.
         """
         self._steps.tasks.clear()
-        self._background.replace_read_limiter()
+        self._background.replace_read_limiter(read_weight)
         self._loan_downloader.cancel_copies()
         self._is_downloading = False
         self._discard_fetched_values(math.inf)

@@ -5,6 +5,7 @@ from streamscale.engine.operators.base import StatefulOperator
 from streamscale.engine.state.layout import RowLayout
 from streamscale.engine.worker.environment import WorkerEnvironment
 from streamscale.engine.worker.plan import WorkerPlan
+from streamscale.engine.worker.restores import compute_restore_priorities
 from streamscale.protocol.worker import Preload
 
 
@@ -21,4 +22,6 @@ def start_preload(environment: WorkerEnvironment, current: WorkerPlan, command: 
             segments += [(*each, layout) for each in catalog.select_live_masks(vertex.spec.name, added)]
     shared_segments = command.segments if command.shares_reads else []
     environment.segment_reader.route_segments(shared_segments, assignment, current.addresses, graph)
-    environment.preloading_reader.preload_segments(segments)
+    priorities = compute_restore_priorities(graph)
+    priority = max([priorities[segment.info.operator] for segment, _, _ in segments], default=1.0)
+    environment.preloading_reader.preload_segments(segments, priority)
