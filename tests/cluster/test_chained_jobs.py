@@ -50,6 +50,12 @@ def test_keys_times_and_the_watermark_carry_over_through_rescales_and_a_crash(tm
     def wait_for_output():
         wait_until(lambda: len(copied.read_records()) >= len(events))
 
+    def append_until_stored_in_blocks():
+        """A worker learns of the reader in the background, so its first parts have no blocks."""
+        append_events()
+        wait_for_output()
+        return [part for part in numbered.read_new_parts() if part.info.block_index]
+
     events = []
     (tmp_path / "input").mkdir()
     (tmp_path / "first.py").write_text(FIRST_JOB)
@@ -60,18 +66,23 @@ def test_keys_times_and_the_watermark_carry_over_through_rescales_and_a_crash(tm
         wait_until(lambda: "has no job 'first'" in client.get_job("second").status.reason)
         submit_file(client, tmp_path / "first.py", {"input": str(tmp_path / "input")}, settings_patch={"paused": True})
         copied, summed = (OutputReader(client, "second", sink) for sink in ("copied", "summed"))
-        append_events()
-        wait_for_output()
+        numbered = OutputReader(client, "first", "numbered")
+        wait_until(append_until_stored_in_blocks)
         rescale_and_wait(client, "first", {"numbers": 3, "counts": 2})
         append_events()
         rescale_and_wait(client, "second", {"numbered": 3, "counted": 2})
         wait_for_output()
+        list(numbered.read_new_parts())
+        wait_until(append_until_stored_in_blocks)
         append_events()
         cluster.get_agents()[next(node.node_id for node in client.list_nodes() if "second" in node.jobs)].kill()
         append_events()
         wait_for_output()
         totals = Counter((event["key"], event["time_ms"] // 10_000 * 10_000) for event in events)
-        expected = sorted([key, start_ms, total] for (key, start_ms), total in totals.items() if start_ms < 110_000)
+        open_start_ms = events[-1]["time_ms"] // 10_000 * 10_000
+        expected = sorted(
+            [key, start_ms, total] for (key, start_ms), total in totals.items() if start_ms < open_start_ms
+        )
         wait_until(lambda: len(summed.read_records()) >= len(expected))
         wait_for_state(client, "second")
         assert sorted(summed.read_records()) == expected

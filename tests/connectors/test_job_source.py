@@ -9,18 +9,21 @@ import xxhash
 
 from streamscale import Batch, Job, get_context
 from streamscale.api.connectors import InputDeletedError
+from streamscale.checkpoint import output_readers
 from streamscale.checkpoint.bundle import BundlePart, write_bundle
 from streamscale.checkpoint.garbage import GarbageCollector
 from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.manifest import Checkpoint, EpochCut, JobCommit
+from streamscale.checkpoint.reader import read_bundle_ranges
 from streamscale.checkpoint.references import OutputInfo, OutputRef
-from streamscale.checkpoint.versioning import encode_versioned
+from streamscale.checkpoint.versioning import StoredFormatError, encode_versioned
 from streamscale.connectors import JobSource, JsonLinesSink, JsonLinesSource
-from streamscale.connectors.jobs import output_log
+from streamscale.connectors.jobs import output_log, part_shares
 from streamscale.connectors.jobs import source as job_source
 from streamscale.errors import InvalidInputError
 from streamscale.graph.watermark import NO_WATERMARK_MS, Watermark
-from streamscale.records.encoding import encode_batch
+from streamscale.records import output_blocks
+from streamscale.records.output_blocks import OutputPartBuilder
 from streamscale.storage.base import StoreUnavailableError
 from tests.checkpoint.logs import SHARD, commit_definition, commit_entry
 from tests.support.manifest_log import take_over_log
@@ -54,8 +57,10 @@ class UpstreamJob:
         """Each part lists (key, time_ms) pairs, which are also its records."""
         self.epoch, outputs = self.epoch + 1, []
         for index, rows in enumerate(filter(None, parts)):
-            content = encode_batch(Batch.from_records(*zip(*rows, strict=True), list(map(list, rows))))
-            info = OutputInfo(sink, self.epoch, index, len(rows), xxhash.xxh3_64_intdigest(content))
+            builder = OutputPartBuilder(lambda: True)
+            builder.add_batch(Batch.from_records(*zip(*rows, strict=True), list(map(list, rows))))
+            _, content, block_index = builder.build_part()
+            info = OutputInfo(sink, self.epoch, index, len(rows), xxhash.xxh3_64_intdigest(content), block_index)
             bundle_part = BundlePart("first", self.attempt, self.epoch, content)
             outputs.append(OutputRef(info, write_bundle(self.log.objects.store, "output", [bundle_part])[0]))
         watermarks = {name: Watermark(time_ms) for name, time_ms in dict(watermarks_ms).items()}
@@ -73,6 +78,7 @@ class UpstreamJob:
 
 @pytest.fixture
 def upstream(object_store, monkeypatch):
+    monkeypatch.setattr(output_blocks, "MIN_SPLIT_BYTES", 0)
     monkeypatch.setattr(ShardObjects, "snapshot_interval", 4)
     monkeypatch.setattr(output_log, "POLL_INTERVAL_S", 0)
     monkeypatch.setattr(get_context(), "store_url", object_store.url)
@@ -102,10 +108,11 @@ def group_by_key(rows):
     return groups
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_each_record_once_and_in_key_order_through_restarts_and_rescales(upstream, monkeypatch, seed):
+@pytest.mark.parametrize(("seed", "partition_count"), [(0, 16), (1, 16), (2, 16), (3, 16), (4, 3), (5, 40)])
+def test_each_record_once_and_in_key_order_through_restarts_and_rescales(upstream, monkeypatch, seed, partition_count):
     monkeypatch.setattr(output_log, "MAX_CHECKPOINT_COUNT", 6)
-    generator, job, expected, records = random.Random(seed), start_job(worker_count=3), [], []
+    generator, expected, records = random.Random(seed), [], []
+    job = start_job(worker_count=3, partition_count=partition_count)
     for _ in range(60):
         for _ in range(generator.choice([0, 1, 1, 9])):
             keys = generator.choices([*range(10), *"abc"], k=generator.choice([0, 1, 40]))
@@ -113,12 +120,55 @@ def test_each_record_once_and_in_key_order_through_restarts_and_rescales(upstrea
             part_count, sink = generator.randint(1, 3), generator.choice(["output", "output", "windows"])
             owners = {key: generator.randrange(part_count) for key in keys}
             parts = [[row for row in rows if owners[row[0]] == index] for index in range(part_count)]
+            monkeypatch.setattr(output_blocks, "MIN_SPLIT_BYTES", len(expected) % 2 * 10**9)  # with and without blocks
             upstream.commit_parts(*parts, sink=sink)
             expected += rows * (sink == "output")
         records += job.run_epoch(generator.choice([1, 10, 100]))
         generator.choice([job.restart, job.rescale, *[lambda: None] * 4])()
     assert group_by_key(records + read_to_end(job)) == group_by_key(expected)
     assert all(list(map(list, zip(each.keys, each.times_ms, strict=True))) == each.to_records() for each in job.batches)
+
+
+@pytest.mark.parametrize(("worker_count", "partition_count"), [(1, 16), (6, 16), (4, 4)])
+def test_subtasks_together_download_the_output_once(upstream, monkeypatch, worker_count, partition_count):
+    def count_and_read(store, path, ranges):
+        downloaded_lengths.extend(length for _, length in ranges)
+        return read_bundle_ranges(store, path, ranges)
+
+    downloaded_lengths, rows = [], [(index % 500, index) for index in range(6000)]
+    monkeypatch.setattr(part_shares, "read_bundle_ranges", count_and_read)
+    upstream.commit_parts(rows[:3000])
+    upstream.commit_parts(rows[3000:])
+    job = start_job(worker_count=worker_count, partition_count=partition_count)
+    assert group_by_key(read_to_end(job, record_limit=100)) == group_by_key(rows)
+    stored_bytes = sum(each.size_bytes for each in upstream.log.objects.store.list_objects("output"))
+    assert sum(downloaded_lengths) == pytest.approx(stored_bytes, rel=0.01)
+
+
+def test_sink_stores_blocks_only_while_a_job_reads_it(upstream, object_store, monkeypatch):
+    def has_blocks(marker):
+        builder = OutputPartBuilder(marker.is_current)
+        builder.add_batch(Batch.from_records([0], 0, [0]))
+        return bool(builder.build_part().block_index)
+
+    monkeypatch.setattr(output_readers, "LOOKUP_INTERVAL_S", 0)
+    marker = output_readers.ReaderMarker(object_store, "first", "output")
+    assert not has_blocks(marker)
+    read_to_end(start_job())
+    wait_until(lambda: has_blocks(marker))
+    assert [each.path for each in object_store.list_objects("readers")] == ["readers/first+output"]
+    monkeypatch.setattr(output_readers, "MAX_AGE_S", -1)
+    wait_until(lambda: not has_blocks(marker))
+
+
+def test_corrupt_block_is_an_error_that_names_the_part(upstream, object_store):
+    upstream.commit_parts([(key, 0) for key in range(100)])
+    (bundle,) = object_store.list_objects("output")
+    content = bytearray(object_store.get(bundle.path))
+    content[-1] ^= 1
+    object_store.put(bundle.path, content)
+    with pytest.raises(StoredFormatError, match=r"part 0 of sink 'output' at epoch 1, in output/.* its checksum"):
+        read_to_end(start_job())
 
 
 def test_arrivals_and_backlog_count_records(upstream):
@@ -160,10 +210,12 @@ def test_watermark_of_an_unknown_operator_holds_the_sink(upstream):
     assert job.get_watermark_ms() == 2999
 
 
+@pytest.mark.parametrize("min_split_bytes", [0, 10**9])
 @pytest.mark.parametrize(("sink", "expected_ms"), [("output", 899_000), ("mixed", 50_000)])
 def test_output_without_a_logged_watermark_follows_its_times_but_no_fast_clock(
-    upstream, monkeypatch, sink, expected_ms
+    upstream, monkeypatch, sink, expected_ms, min_split_bytes
 ):
+    monkeypatch.setattr(output_blocks, "MIN_SPLIT_BYTES", min_split_bytes)
     monkeypatch.setattr(job_source, "CONFIRMATION_TIMEOUT_S", 1e9)
     upstream.commit_parts([(0, 10_000), (1, 900_000), (2, 11_000)], sink=sink, watermarks_ms={"counts": 50_000})
     read_to_end(job := start_job(sink, max_delay_s=1))

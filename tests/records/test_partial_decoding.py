@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from streamscale import Batch
-from streamscale.records.encoding import decode_batch, decode_rows, encode_batch, parse_stored_batch
+from streamscale.records.encoding import decode_batch, decode_rows, encode_batch, parse_part
 
 COUNT = 40
 BATCHES = {
@@ -32,6 +32,6 @@ def test_selected_rows_equal_those_of_the_whole_part(kind, rows):
     content, rows = encode_batch(BATCHES[kind]), np.array(rows, np.int64)
     actual, expected = (
         repr([batch.keys.tolist(), batch.times_ms.tolist(), batch.to_records()])
-        for batch in (decode_rows(parse_stored_batch(content), rows), decode_batch(content).take(rows))
+        for batch in (decode_rows(parse_part(content).stored, rows), decode_batch(content).take(rows))
     )
     assert actual == expected

@@ -94,11 +94,15 @@ class OutputReader:
         self._sink = sink
         self._records = []
 
-    def read_new_batches(self):
+    def read_new_parts(self):
         for commit in self._reader.read_commits():
             for output in commit.checkpoint.outputs if commit.checkpoint else ():
                 if output.info.sink == self._sink:
-                    yield decode_batch(read_output(self._store, output))
+                    yield output
+
+    def read_new_batches(self):
+        for part in self.read_new_parts():
+            yield decode_batch(read_output(self._store, part))
 
     def read_records(self):
         for batch in self.read_new_batches():

@@ -1,7 +1,7 @@
 """Read what jobs have committed, from outside the engine. It needs only the checkpoint store, and blocks on it."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property
 
@@ -227,24 +227,24 @@ class CommitReader:
         self._position = LogPosition(last_sequence, history.term_number, history.get_checksum(0))
 
 
-def _read_range(store: ObjectStore, content: ObjectRange) -> bytes:
+def read_bundle_ranges(store: ObjectStore, path: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+    """Return the bytes of each (offset, length). A bundle counts as missing only after several attempts."""
     for delay_s in CONFIRMATION_DELAYS_S:
         with suppress(ObjectNotFoundError):
-            return store.get_range(content.path, content.offset, content.length)
+            return store.get_ranges(path, ranges)
         time.sleep(delay_s)
-    return store.get_range(content.path, content.offset, content.length)
+    return store.get_ranges(path, ranges)
 
 
 def read_output(store: ObjectStore, output: OutputRef) -> bytes:
     """Return the encoded batch of a committed output part, after verifying its checksum."""
-    content, info = output.content, output.info
-    if isinstance(content, ObjectRange):
-        data, location = _read_range(store, content), content.path
-    else:
-        data, location = content, "the manifest log"
-    if xxhash.xxh3_64_intdigest(data) != info.checksum:
-        raise StoredFormatError(
-            f"output part {info.part_index} of sink {info.sink!r} at epoch {info.epoch}, in {location}, "
-            "does not match its checksum"
-        )
-    return data
+    if isinstance(content := output.content, ObjectRange):
+        (content,) = read_bundle_ranges(store, content.path, [(content.offset, content.length)])
+    if xxhash.xxh3_64_intdigest(content) != output.info.checksum:
+        raise StoredFormatError(f"{describe_output(output)} does not match its checksum")
+    return content
+
+
+def describe_output(output: OutputRef) -> str:
+    info, location = output.info, output.content.path if isinstance(output.content, ObjectRange) else "the manifest log"
+    return f"output part {info.part_index} of sink {info.sink!r} at epoch {info.epoch}, in {location},"

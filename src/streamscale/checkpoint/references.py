@@ -55,7 +55,7 @@ def estimate_read_cost(segments: Sequence[SegmentRef]) -> int:
     return sum(segment.location.length + REQUEST_COST_BYTES for segment in segments)
 
 
-class OutputInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class OutputInfo(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     """An output part: what one worker's sink received between two checkpoints, as an encoded batch.
 
     (sink, epoch, part_index) identifies a committed part. A sink's parts of one epoch have disjoint keys.
@@ -66,6 +66,7 @@ class OutputInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     part_index: int
     record_count: int
     checksum: int  # XXH3-64 of the encoded batch
+    block_index: bytes = b""  # see streamscale.records.output_blocks
 
 
 class OutputRef(msgspec.Struct, frozen=True, array_like=True, gc=False):

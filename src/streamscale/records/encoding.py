@@ -9,10 +9,11 @@ import pickle
 from collections.abc import Callable, Sequence
 from functools import lru_cache
 from itertools import chain
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 
 from streamscale.records.base_values import convert_numpy_value
 from streamscale.records.batch import RECORD_COLUMN, Batch, concatenate_batches
@@ -22,7 +23,7 @@ from streamscale.records.tagged_values import CACHED_VALUE_COUNT, decode_tagged,
 from streamscale.records.value_copies import pickle_records
 from streamscale.versions import OUTPUT_FORMAT
 
-# Version 1 has no extension types. Versions 1 and 2 name RECORD_COLUMN "record".
+# Version 1 has no extension types. Versions 1 and 2 name RECORD_COLUMN "record". Version 4 adds blocks.
 _OBJECT_DTYPE = np.dtype(object).str
 _MIXED_NUMBERS_DTYPE = "numbers"
 # MessagePack's type codes. Any other array has its length in the low bits of its only header byte.
@@ -52,13 +53,32 @@ class ColumnType(msgspec.Struct, frozen=True, array_like=True):
     row_shape: tuple[int, ...]
 
 
-class StoredBatch(msgspec.Struct):
-    """The columns are the keys, the event times, and then the named columns."""
+class StoredBatch(msgspec.Struct, omit_defaults=True):
+    """The columns are the keys, the event times, and then the named columns. A large part has blocks instead."""
 
     version: int
     names: list[str] = []
     types: list[ColumnType] = []
     buffers: list[memoryview] = []
+    blocks: list[msgspec.Raw] = []  # see encode_block
+
+
+class _Block(msgspec.Struct, array_like=True):
+    batch: StoredBatch
+    step_dtype: str
+    row_steps: memoryview  # the differences between its records' rows in the part, starting from row 0
+
+
+class _VerifiedBlock(msgspec.Struct, array_like=True):
+    checksum: int  # XXH3-64 of content
+    content: memoryview  # an encoded _Block
+
+
+class StoredRows(NamedTuple):
+    """Records of an output part, not yet decoded."""
+
+    stored: StoredBatch
+    rows: Array | None = None  # the row in the part of each; None if stored has all of them, in order
 
 
 encode_value = msgspec.msgpack.Encoder(
@@ -139,47 +159,90 @@ def encode_batch(batch: Batch) -> bytes:
 
 
 def build_stored_batch(batch: Batch) -> StoredBatch:
+    return build_stored_ranges(batch, [(0, len(batch))])[0]
+
+
+def build_stored_ranges(batch: Batch, ranges: Sequence[tuple[int, int]]) -> list[StoredBatch]:
+    """Return one result for each (start, end) range of rows."""
     columns = list_columns(batch)
     for name, column in batch.columns.items():
         if column.dtype.kind in "mM":
             list_values(column)  # refuses, before the commit, a value that no reader could convert
         elif column.dtype.kind == "c" or column.dtype.type is np.longdouble:
             raise TypeError(f"output column {name!r} has dtype {column.dtype}, which has no standard type")
-    buffers = [encode_column_ranges(column, [(0, len(batch))], encode_output_values)[0] for column in columns]
-    types = [get_column_type(column) for column in columns]
-    return StoredBatch(OUTPUT_FORMAT.get_written_version(), list(batch.columns), types, buffers)
+    buffers = [encode_column_ranges(column, ranges, encode_output_values) for column in columns]
+    version, names, types = (
+        OUTPUT_FORMAT.get_written_version(),
+        list(batch.columns),
+        list(map(get_column_type, columns)),
+    )
+    return [StoredBatch(version, names, types, list(each)) for each in zip(*buffers, strict=True)]
+
+
+def have_same_columns(batches: Sequence[StoredBatch]) -> bool:
+    return all((each.names, each.types) == (batches[0].names, batches[0].types) for each in batches[1:])
 
 
 def join_stored_batches(batches: Sequence[StoredBatch]) -> bytes:
     """Return the content of an output part with the records of all batches."""
+    if have_same_columns(batches):
+        return encode_value(concatenate_stored_batches(batches))
+    return encode_batch(concatenate_batches(list(map(decode_stored_batch, batches))))
+
+
+def concatenate_stored_batches(batches: Sequence[StoredBatch]) -> StoredBatch:
+    """batches must have the same columns."""
     first = batches[0]
     if len(batches) == 1:
-        return encode_value(first)
-    if any((each.names, each.types) != (first.names, first.types) for each in batches):
-        return encode_batch(concatenate_batches(list(map(_decode_stored_batch, batches))))
+        return first
     buffers = [
         memoryview(_join_arrays(parts) if _has_objects(column_type) else b"".join(parts))
         for column_type, parts in zip(first.types, zip(*[each.buffers for each in batches], strict=True), strict=True)
     ]
-    return encode_value(msgspec.structs.replace(first, buffers=buffers))
+    return msgspec.structs.replace(first, buffers=buffers)
+
+
+def encode_block(stored: StoredBatch, rows: Array) -> bytes:
+    """Return a MessagePack value with some records of a part, and their ascending rows in it."""
+    steps = rows.copy()
+    steps[1:] -= rows[:-1]
+    steps = steps.astype(np.min_scalar_type(steps.max()))
+    content = encode_value(_Block(stored, steps.dtype.str, steps.data))
+    return encode_value(_VerifiedBlock(xxhash.xxh3_64_intdigest(content), memoryview(content)))
+
+
+def parse_blocks(contents: Sequence[bytes | msgspec.Raw]) -> StoredRows:
+    """Join some blocks of one part. Raise ValueError if one is corrupt."""
+    blocks = []
+    for content in contents:
+        verified = msgspec.msgpack.decode(content, type=_VerifiedBlock)
+        if xxhash.xxh3_64_intdigest(verified.content) != verified.checksum:
+            raise ValueError("a block does not match its checksum")
+        blocks.append(msgspec.msgpack.decode(verified.content, type=_Block))
+    _verify_version(blocks[0].batch)
+    rows = [np.frombuffer(each.row_steps, each.step_dtype).cumsum(dtype=np.int64) for each in blocks]
+    return StoredRows(concatenate_stored_batches([each.batch for each in blocks]), np.concatenate(rows))
 
 
 def decode_batch(content: bytes | memoryview) -> Batch:
     """Return the records of an output part, in source order."""
-    return _decode_stored_batch(parse_stored_batch(content))
+    return decode_stored_batch(*parse_part(content))
 
 
-def parse_stored_batch(content: bytes | memoryview) -> StoredBatch:
-    """Return the columns of an output part, without decoding them."""
+def parse_part(content: bytes | memoryview) -> StoredRows:
     stored = msgspec.msgpack.decode(content, type=StoredBatch)
+    _verify_version(stored)
+    return parse_blocks(stored.blocks) if stored.blocks else StoredRows(stored)
+
+
+def _verify_version(stored: StoredBatch) -> None:
     latest_version = OUTPUT_FORMAT.latest_version
     if not 1 <= stored.version <= latest_version:
         raise ValueError(f"output part has format version {stored.version}; expected 1 to {latest_version}")
-    return stored
 
 
 def decode_keys_and_times(stored: StoredBatch) -> Batch:
-    return _decode_stored_batch(StoredBatch(stored.version, [], stored.types[:2], stored.buffers[:2]))
+    return decode_stored_batch(StoredBatch(stored.version, [], stored.types[:2], stored.buffers[:2]))
 
 
 def decode_rows(stored: StoredBatch, rows: Array) -> Batch:
@@ -187,7 +250,7 @@ def decode_rows(stored: StoredBatch, rows: Array) -> Batch:
     if len(rows) < len(decode_column(stored.types[1], stored.buffers[1:2])):
         buffers = [_select_rows(*column, rows) for column in zip(stored.types, stored.buffers, strict=True)]
         stored = msgspec.structs.replace(stored, buffers=buffers)
-    return _decode_stored_batch(stored)
+    return decode_stored_batch(stored)
 
 
 def _select_rows(column_type: ColumnType, buffer: memoryview, rows: Array) -> memoryview:
@@ -196,11 +259,16 @@ def _select_rows(column_type: ColumnType, buffer: memoryview, rows: Array) -> me
     return encode_column_ranges(decode_column(column_type, [buffer])[rows], [(0, len(rows))])[0]
 
 
-def _decode_stored_batch(stored: StoredBatch) -> Batch:
+def decode_stored_batch(stored: StoredBatch, rows: Array | None = None) -> Batch:
+    """rows is a permutation: the index of each stored record in the result."""
     columns = [
         decode_column(type_, [buffer], decode_tagged)
         for type_, buffer in zip(stored.types, stored.buffers, strict=True)
     ]
+    if rows is not None:
+        order = np.empty_like(rows)
+        order[rows] = np.arange(len(rows))
+        columns = [column.take(order, axis=0) for column in columns]
     names = [RECORD_COLUMN if name == "record" and stored.version < 3 else name for name in stored.names]
     return Batch(columns[0], columns[1], dict(zip(names, columns[2:], strict=True)))
 

@@ -12,6 +12,7 @@ from typing import Protocol, Self, TypeVar
 from streamscale.buffers import Buffer
 from streamscale.errors import InvalidInputError
 
+Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 _MAX_MERGED_GAP_BYTES = 256 << 10
@@ -120,12 +121,12 @@ class ObjectStore(ABC):
                 raise CorruptObjectError(f"object {path} in {self.url} ends before byte {offset + length}")
         return chunks
 
-    def map_reads(self, read: Callable[[str], Result], paths: Sequence[str]) -> list[Result]:
-        """Return read(path) for each of paths, where read makes small requests to this store."""
-        if self.read_thread_count == 1 or len(paths) <= 1:
-            return list(map(read, paths))
+    def map_reads(self, read: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+        """Return read(item) for each of items, where read makes small requests to this store."""
+        if self.read_thread_count == 1 or len(items) <= 1:
+            return list(map(read, items))
         with ThreadPoolExecutor(self.read_thread_count, "store-read") as executor:
-            return list(executor.map(read, paths))
+            return list(executor.map(read, items))
 
     def list_objects(
         self, prefix: str, start_after: str = "", end_before: str = "", limit: int | None = None

@@ -13,6 +13,7 @@ import msgspec
 from streamscale.checkpoint.collector_progress import ExpiryMark
 from streamscale.checkpoint.layout import list_candidate_shards
 from streamscale.checkpoint.manifest import Checkpoint
+from streamscale.checkpoint.output_readers import ReaderMarker
 from streamscale.checkpoint.reader import CommitReader
 from streamscale.checkpoint.references import DEAD_LETTER_OUTPUT, OutputRef
 from streamscale.checkpoint.versioning import decode_header, decode_versioned
@@ -80,6 +81,7 @@ class OutputLog:
         self._discarded_count = 0  # of the records before checkpoints
         # The thread's own state, and its results.
         self._reader: CommitReader | None = None
+        self._marker = ReaderMarker(store, job, sink)
         self._last_epoch, self._record_count = first_epoch - 1, 0
         self._fetched = deque[LoggedCheckpoint]()
 
@@ -154,6 +156,7 @@ class OutputLog:
 
     def _fetch_checkpoints(self, max_count: int) -> float | None:
         """Return the time at which the log had no further checkpoint, unless max_count were found first."""
+        self._marker.renew_if_due()
         time_s, reader = time.time(), self._reader or self._open_reader()
         for commit in reader.read_commits():
             checkpoint = commit.checkpoint

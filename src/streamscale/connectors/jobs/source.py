@@ -1,6 +1,7 @@
 """A source that reads the committed output of another job of the cluster. See journal/job-source.md."""
 
 import time
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -12,16 +13,15 @@ import numpy as np
 from streamscale.api.connectors import InputDeletedError, OffsetRange, Position, Source, SourceBatch
 from streamscale.api.context import get_context
 from streamscale.checkpoint.chain import LogDivergedError
-from streamscale.checkpoint.reader import JobDeletedError, OutputExpiredError, read_output
+from streamscale.checkpoint.reader import JobDeletedError, OutputExpiredError
 from streamscale.checkpoint.references import OutputInfo, OutputRef
 from streamscale.checkpoint.versioning import StoredFormatError
 from streamscale.connectors.jobs.output_log import LoggedCheckpoint, LogStart, OutputLog
+from streamscale.connectors.jobs.part_shares import PartShares, has_blocks, load_parts
 from streamscale.errors import InvalidInputError
-from streamscale.graph.key_groups import get_key_groups, hash_keys
 from streamscale.graph.spec import validate_name
 from streamscale.graph.watermark import NO_WATERMARK_MS
-from streamscale.records.batch import Array, Batch, concatenate_batches
-from streamscale.records.encoding import decode_keys_and_times, decode_rows, parse_stored_batch
+from streamscale.records.batch import Batch, concatenate_batches
 from streamscale.storage.base import ObjectNotFoundError, ObjectStore
 from streamscale.storage.factory import open_store
 
@@ -52,10 +52,11 @@ class _Cursor:
     proof: bytes = b""  # as the engine has it
 
 
-class _DecodedPart(NamedTuple):
-    batch: Batch  # the records of this subtask's partitions
-    batch_rows: Array  # the row in the part of each
-    rows: dict[int, Array]  # by partition index: its rows in the part, ascending
+class _Read(NamedTuple):
+    partition_index: int
+    start: int
+    end: int
+    parts: list[tuple[LoggedCheckpoint, OutputRef, int]]  # each with the offset of its first record
 
 
 class JobSource(Source):
@@ -88,7 +89,7 @@ class JobSource(Source):
         self._indexes = {f"{job}/{sink}/{index + 1}-of-{partition_count}": index for index in range(partition_count)}
         self._cursors: dict[str, _Cursor] = {}
         self._log: OutputLog | None = None
-        self._decoded: dict[OutputInfo, _DecodedPart] = {}  # those that the latest read has not finished
+        self._decoded: dict[OutputInfo, PartShares] = {}  # those that the latest read has not finished
 
     @cached_property
     def _store(self) -> ObjectStore:
@@ -145,29 +146,25 @@ class JobSource(Source):
         return max([self._log.complete_at_s or 0, *(each.cut_time_s for each in self._log.checkpoints[-1:])]) or None
 
     def read(self, ranges: Sequence[OffsetRange]) -> SourceBatch:
-        batches, offsets, record_counts, decoded = [], [], [], dict[OutputInfo, _DecodedPart]()
-        next_offsets, unfinished = [each.end for each in ranges], set()
-        for range_index, (name, start, end) in enumerate(ranges):
-            cursor, record_count = self._cursors[name], 0
-            if self._log is None or cursor.shift is None:
-                next_offsets[range_index] = start
-            else:
-                for checkpoint, reference, number in self._log.list_parts(start - cursor.shift, end - cursor.shift):
-                    first_offset, info = number + cursor.shift, reference.info
-                    if (part := decoded.get(info) or self._load_part(checkpoint, reference)) is None:
-                        next_offsets[range_index] = max(start, first_offset)
-                        break
-                    decoded[info], rows = part, part.rows[cursor.index]
-                    rows = rows[slice(*rows.searchsorted([start - first_offset, end - first_offset]))]
-                    batches.append(part.batch.take(part.batch_rows.searchsorted(rows)))
+        reads = [self._plan_read(each) for each in ranges]
+        if not self._load_shares(reads):
+            reads = [each._replace(end=each.start, parts=[]) for each in reads]
+        batches, offsets, record_counts, unfinished = [], [], [], set()
+        for partition_index, start, end, parts in reads:
+            record_count = 0
+            for _, reference, first_offset in parts:
+                if share := self._decoded[reference.info][partition_index]:
+                    batch, rows = share.select_records(start - first_offset, end - first_offset)
+                    batches.append(batch)
                     offsets.append(rows + first_offset)
                     record_count += len(rows)
-                    if end < first_offset + info.record_count:
-                        unfinished.add(info)
+                if end < first_offset + reference.info.record_count:
+                    unfinished.add(reference.info)
             record_counts.append(record_count)
-        self._decoded = {info: decoded[info] for info in unfinished}
+        self._decoded = {info: self._decoded[info] for info in unfinished}
         batch = concatenate_batches([each for each in batches if len(each)] or [Batch.from_records([], 0, [])])
         batch.input_indexes = None
+        next_offsets = [each.end for each in reads]
         return SourceBatch(batch, np.concatenate([np.empty(0, np.int64), *offsets]), record_counts, next_offsets)
 
     def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
@@ -257,21 +254,35 @@ class JobSource(Source):
         position = reached[-1].sequence, reached[-1].epoch, reached[-1].cut_time_s, reached[-1].end + shift
         return _Anchor(anchor.job_id, *position, watermark_ms, max_time_ms, output_time_s)
 
-    def _load_part(self, checkpoint: LoggedCheckpoint, reference: OutputRef) -> _DecodedPart | None:
-        """Return None if output retention has deleted the part. The next poll then reports or skips that."""
-        if part := self._decoded.get(reference.info):
-            return part
+    def _plan_read(self, offsets: OffsetRange) -> _Read:
+        name, start, end = offsets
+        cursor = self._cursors[name]
+        if self._log is None or (shift := cursor.shift) is None:
+            return _Read(cursor.index, start, start, [])
+        parts = self._log.list_parts(start - shift, end - shift)
+        return _Read(
+            cursor.index, start, end, [(checkpoint, part, number + shift) for checkpoint, part, number in parts]
+        )
+
+    def _load_shares(self, reads: list[_Read]) -> bool:
+        """Add to _decoded. Return False if output retention has deleted a part. The next poll reports or skips that."""
+        partition_indexes, checkpoints = defaultdict[OutputRef, set[int]](set), {}
+        own_indexes = {each.index for each in self._cursors.values()}
+        for read in reads:
+            for checkpoint, reference, _ in read.parts:
+                if read.partition_index not in self._decoded.get(reference.info, ()):
+                    partition_indexes[reference] |= {read.partition_index} if has_blocks(reference) else own_indexes
+                    checkpoints[reference] = checkpoint
         try:
-            stored = parse_stored_batch(read_output(self._store, reference))
+            parts = load_parts(self._store, partition_indexes, len(self._indexes))
         except (ObjectNotFoundError, StoredFormatError):
-            if not (self._log and self._log.is_expired(checkpoint.epoch)):
+            if not (self._log and self._log.is_expired(min(each.epoch for each in checkpoints.values()))):
                 raise
             self._log = None
-            return None
-        batch = decode_keys_and_times(stored)
-        checkpoint.largest_part = max(checkpoint.largest_part, (len(batch), int(np.median(batch.times_ms))))
-        checkpoint.max_time_ms = max(checkpoint.max_time_ms, int(batch.times_ms.max()))
-        indexes = get_key_groups(hash_keys(batch.keys)[0], len(self._indexes))
-        rows = {each.index: np.flatnonzero(indexes == each.index) for each in self._cursors.values()}
-        own_rows = np.flatnonzero(np.isin(indexes, list(rows)))
-        return _DecodedPart(decode_rows(stored, own_rows), own_rows, rows)
+            return False
+        for reference, part in parts.items():
+            checkpoint = checkpoints[reference]
+            self._decoded.setdefault(reference.info, {}).update(part.shares)
+            checkpoint.largest_part = max(checkpoint.largest_part, (reference.info.record_count, part.median_time_ms))
+            checkpoint.max_time_ms = max(checkpoint.max_time_ms, part.max_time_ms)
+        return True

@@ -5,9 +5,8 @@ from collections.abc import Callable
 from streamscale.api.connectors import Sink
 from streamscale.engine.operators.base import Operator, OperatorStep
 from streamscale.records.batch import Batch
-from streamscale.records.encoding import StoredBatch, build_stored_batch, join_stored_batches
 from streamscale.records.ordering import OrderedBatch
-from streamscale.records.sizes import estimate_batch_bytes
+from streamscale.records.output_blocks import EncodedOutput, OutputPartBuilder
 
 
 class SinkOperator(Operator):
@@ -16,25 +15,26 @@ class SinkOperator(Operator):
         # A connector's work follows the commit, possibly by seconds and in the next generation. Records that were
         # counted on arrival would show a slow connector as busy without throughput.
         self.counts_published_records = connector is not None and transform is None
-        self.buffered_bytes = 0  # an estimate for the decoded records, which a connector receives
+        self.has_reader: Callable[[], bool] = lambda: False  # whether a JobSource reads the output
         self._transform = transform
-        # Objects that outlive their epoch would leave the CPU cache, and fragment the heap for the next epoch's.
-        self._batches: list[StoredBatch] = []
-        self._record_count = 0
+        self.discard_output()
+
+    @property
+    def buffered_bytes(self) -> int:
+        """An estimate for the decoded records, which a connector receives."""
+        return self._builder.decoded_bytes
 
     def process_records(self, records: OrderedBatch, step: OperatorStep) -> None:
         if self._transform is not None:
             records = records.order_output(self._transform(records.batch), step.operator_index).sort_records()
         if records:
-            self._batches.append(build_stored_batch(records.batch))
-            self._record_count += len(records)
-            self.buffered_bytes += estimate_batch_bytes(records.batch)
+            self._builder.add_batch(records.batch)
 
-    def take_output(self) -> tuple[int, bytes] | None:
-        """Remove the records received since the previous call. Return their number, and their output part."""
-        record_count, batches = self._record_count, self._batches
+    def take_output(self) -> EncodedOutput | None:
+        """Remove the records received since the previous call, and return their output part."""
+        builder = self._builder
         self.discard_output()
-        return (record_count, join_stored_batches(batches)) if batches else None
+        return builder.build_part() if builder.record_count else None
 
     def discard_output(self) -> None:
-        self._batches, self._record_count, self.buffered_bytes = [], 0, 0
+        self._builder = OutputPartBuilder(self.has_reader)

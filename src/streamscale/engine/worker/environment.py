@@ -8,9 +8,11 @@ from pathlib import Path
 
 from streamscale.api.job import Job
 from streamscale.buffers import Buffer
+from streamscale.checkpoint.output_readers import ReaderMarker
 from streamscale.engine.exchange.messages import PeerMessage
 from streamscale.engine.exchange.shared_reads import SharedSegmentReader
 from streamscale.engine.operators.base import StatefulOperator
+from streamscale.engine.operators.sink import SinkOperator
 from streamscale.engine.publishing.publisher import Repetition
 from streamscale.engine.state.disk_quota import DiskQuota
 from streamscale.engine.state.layout import Rows
@@ -55,6 +57,9 @@ class WorkerEnvironment:
         self.preloading_reader = PreloadingReader(self.segment_reader, self.memory_budget.epoch_bytes)
         self.setups = SetupRunner(self.job, self.wake)
         self._download_limit = DownloadLimit()
+        for vertex in self.job.vertices:
+            if isinstance(sink := vertex.implementation, SinkOperator):
+                sink.has_reader = ReaderMarker(self.object_store, self.job.name, vertex.spec.name).is_current
 
     def open_store(self, operator_index: int) -> StateStore:
         """Return a stateful operator's store, which is created on first use."""

@@ -61,6 +61,7 @@ from streamscale.records.ordering import (
     count_fired_records,
     count_source_records,
 )
+from streamscale.records.output_blocks import EncodedOutput
 from streamscale.records.result_copies import copy_result_batch
 from streamscale.records.sizes import estimate_batch_bytes
 
@@ -223,7 +224,7 @@ class Executor:
                 for info, content in operator.store.checkpoint(allow_new_bases, upload_compaction, may_compact):
                     self._uploader.add_segment(epoch.done, info, content)
             elif isinstance(operator, SinkOperator) and (part := operator.take_output()):
-                self._write_output(plan.name, *part, epoch)
+                self._write_output(plan.name, part, epoch)
             epoch.done.checkpoint_s += time.monotonic() - start_s
         return step
 
@@ -242,7 +243,7 @@ class Executor:
         """Report an epoch that every operator has processed."""
         if epoch.command.is_checkpoint and (letters := epoch.dead_letters):
             batch = Batch.from_records([letter.operator for letter in letters], time.time_ns() // 10**6, letters)
-            self._write_output(DEAD_LETTER_OUTPUT, len(batch), encode_batch(batch), epoch)
+            self._write_output(DEAD_LETTER_OUTPUT, EncodedOutput(len(batch), encode_batch(batch)), epoch)
         if epoch.command.reports_loads or epoch.command.is_checkpoint:
             loads = epoch.meter.build_loads(
                 epoch.plan, epoch.unreported_counts, self._environment.stores, epoch.command.reports_loads
@@ -403,10 +404,10 @@ class Executor:
         load = size_bytes / self._environment.memory_budget.epoch_bytes
         epoch.record_memory_load(load, epoch.plan.operators[index].origin_shares)
 
-    def _write_output(self, sink: str, record_count: int, content: bytes, epoch: Epoch) -> None:
-        info = OutputInfo(
-            sink, epoch.command.epoch, epoch.plan.part_index, record_count, xxhash.xxh3_64_intdigest(content)
-        )
+    def _write_output(self, sink: str, part: EncodedOutput, epoch: Epoch) -> None:
+        record_count, content, block_index = part
+        checksum = xxhash.xxh3_64_intdigest(content)
+        info = OutputInfo(sink, epoch.command.epoch, epoch.plan.part_index, record_count, checksum, block_index)
         self._uploader.add_output(epoch.done, info, content)
         self._publisher.add_part(OutputRef(info, content))
 
