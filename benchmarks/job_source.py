@@ -99,10 +99,15 @@ def measure_reader(client, directory, writer, parallelism, record_count):
     )
 
 
+def wait_for_output(reader, record_count):
+    while record_count := record_count - sum(part.info.record_count for part in reader.read_new_parts()):
+        time.sleep(0.5)
+
+
 def main():
     from streamscale.checkpoint.output_readers import ReaderMarker
     from streamscale.storage.factory import open_store
-    from tests.support.cluster import start_cluster, submit_file
+    from tests.support.cluster import OutputReader, start_cluster, submit_file
 
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--record-count", type=int, default=2_000_000)
@@ -115,6 +120,7 @@ def main():
             if writer == "blocks":
                 ReaderMarker(open_store(client.get_output_location("whole").store_url), writer, "output").renew_if_due()
             submit_file(client, Path(__file__), name=writer, variables=variables, settings_patch={"paused": True})
+            wait_for_output(OutputReader(client, writer, "output"), options.record_count)
         for parallelism in (1, 2, 4, 8):
             for writer in ("whole", "blocks"):
                 measure_reader(client, Path(path, f"{writer}-{parallelism}"), writer, parallelism, options.record_count)
