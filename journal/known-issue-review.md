@@ -28,7 +28,7 @@ Not run were 166 controls, 55 cases of scaling and interfaces, and two that need
 
 | Failed case | Account |
 | --- | --- |
-| A failover to a replica without rows or cursors (two cases) | The job [stalls with `--rewind lost_`](../docs/connectors.md#failovers-and-restores). Only one case printed the reason; the other has the same history |
+| A failover to a replica without rows or cursors (two cases) | The job [stalls with `--rewind lost_`](../docs/connectors/postgres.md#failovers-and-restores). Only one case printed the reason; the other has the same history |
 | A deleted file through a rescale | The job [fails and names it](../docs/connectors/json-lines.md#what-writers-must-do) |
 | A timer beside a silent partition; equal times in two partitions | Both [depend on timing](../docs/jobs.md#replays). No record is lost |
 | Freshness during a catch-up, without `time` | It showed 32 s for 10. That is the [documented upper bound](../docs/guarantees.md#freshness) |

@@ -7,7 +7,7 @@
 | Inherent limits (ef756fed) | 30 | All were expected failures. Each limit is now in the manual: mostly [Guarantees](../docs/guarantees.md#limits), [Replays](../docs/jobs.md#replays), [Connectors](../docs/connectors.md) and [Flink](../docs/flink.md) | None. The limits are documented, not fixed |
 | Idle timeouts (ef756fed) | 2 | Both have successors for the [new rule](../docs/jobs.md#windows-and-event-time) | One allowed 35 epochs instead of 5. **Restored** the 5 |
 | Timers (85deec2f) | 23 | Records no longer fire timers ([changelog](../CHANGELOG.md)). `test_timer_watermarks.py` checks sessions beside stalled and lagging partitions | The fast-clock test had lost 9 cases: a first record, and a pause of 12 s. **Restored** them. They need the event clock mocked too, since it limits the watermark |
-| Sink calls (0e8c12d3) | 11 | [One atomic write](../docs/connectors.md#writing-a-connector) per part and destination. 3 have direct successors, `test_sink_conformance.py` replaces 3, and the contract ends 4 | Empty `key_groups` were refused, and are now accepted without a test. **Added** that such records are written once |
+| Sink calls (0e8c12d3) | 11 | [One atomic write](../docs/connectors/custom.md#calling-built-in-sinks) per part and destination. 3 have direct successors, `test_sink_conformance.py` replaces 3, and the contract ends 4 | Empty `key_groups` were refused, and are now accepted without a test. **Added** that such records are written once |
 | Record copies (4369112c) | 10 | A copy calls no constructor, keeps no identity, and refuses unpicklable attributes ([Writing a job](../docs/jobs.md), changelog). New tests assert each | None |
 | Kafka (17df1ab1) | 3 | Real brokers: `kafka/test_source.py` for rollbacks and re-created topics, `test_kafka_relay.py` for rescales and a crash | None |
 | Reservations (eef443b2, 1494473e) | 3 | 2 are renamed with `is_required`. An agent [never refuses a worker for its load](../docs/scheduling.md), which ends the third | None |
