@@ -23,7 +23,41 @@ Every subtask first decoded every part, so more subtasks did not raise the sourc
 | 12 fields, 197 bytes | 1.79 | 1.86 | 1.27 | 0.81 | 0.44 |
 | 40 fields, 647 bytes | 4.53 | 4.57 | 2.81 | 1.66 | 0.75 |
 
-Parts that are sorted and indexed by key group would also divide the download, at the cost of a new output format.
+## Dividing the download
+
+Every subtask still downloaded every part, so the store's load grew with the parallelism. A sink now stores a large part as 16 blocks by key hash, and the log has their lengths.
+
+| Option | Outcome |
+| --- | --- |
+| Skip parts by the key groups of their writer | Useless for a narrow writer, and the balancer scatters key groups |
+| The index in the part's header | Two round trips for each part. In the log it takes 44 to 90 bytes, and a subtask skips a part without its keys |
+| Blocks for every sink | Built first, and dropped for the writer's cost in the next table: 3 to 5% of a per-record job's 10 to 17 µs, for jobs that nobody reads |
+| An option of the sink | A reader would not scale by default, and its team may not own the writer |
+| A marker that the reader stores | Chosen. A worker with large parts reads it every 30 s, in a thread. Output from before the first reader has no blocks |
+| One `get_ranges` for a subtask's blocks | The S3 store also downloads gaps of up to 256 KiB, and a subtask's partitions are not adjacent. Each run of blocks is now a request, so a part takes at most 16 |
+
+A block keeps its records' rows as differences, in about one byte each, so offsets, `read` and sinks see the same order as without blocks.
+CPU ns for each record without and with blocks (measured, the best of 15 on busy cores):
+
+| Records in one batch | Writing | Decoding a whole part | Bytes |
+| --- | --- | --- | --- |
+| 50,000 with one integer column | 5; 52 | 2; 27 | 24; 25 |
+| 5,000 with 3 fields and text keys | 361; 801 | 369; 383 | 54; 55 |
+| 5,000 with 12 fields and text keys | 919; 1,552 | 1,255; 1,080 | 157; 158 |
+| 30 with 3 fields and text keys | 1,549; 6,678 | 323; 596 | 48; 51 |
+
+`python -m benchmarks.with_minio python -m benchmarks.job_source --record-count 1000000` reads a backlog of 226 MB on a real cluster, alternately from a writer without and with blocks. All processes
+shared two busy cores, so the rate is the record count over the CPU time of the busiest subtask. Three runs, measured; the first lacks its last case, which a change of the checkout broke.
+
+| Subtasks | MB in all, without blocks | With blocks | MB of the largest subtask, with blocks | Events per CPU second, without | With blocks |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 225 | 226 | 226 | 292,000 to 374,000 | 296,000 to 401,000 |
+| 2 | 658 to 723 | 233 to 259 | 118 to 151 | 240,000 to 248,000 | 512,000 to 562,000 |
+| 4 | 909 to 1,348 | 239 to 255 | 70 to 95 | 283,000 to 569,000 | 788,000 to 1,164,000 |
+| 8 | 1,866 to 3,424 | 226 to 245 | 37 to 39 | 267,000 to 695,000 | 1,891,000 to 2,174,000 |
+
+Without blocks, a subtask often downloaded more than the whole output. The probable cause, not traced, is shifts: a subtask drops its partly read parts when it gets a partition, and its partitions are then in different parts.
+Every subtask still reads the whole manifest log of the writer's shard, and every part of under about 15 KB.
 
 ## The watermark
 

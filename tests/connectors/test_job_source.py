@@ -308,6 +308,15 @@ def test_store_outage_counts_in_freshness_and_loses_nothing(upstream, monkeypatc
     assert read_to_end(job) == [[0, 0]]
 
 
+def test_backlog_has_the_age_of_the_checkpoint_that_is_being_read(upstream):
+    cut_times_s = [int(time.time()) - age_s for age_s in (300, 200, 100)]
+    for cut_time_s in cut_times_s:
+        upstream.commit_parts([(0, 0)] * 100, cut_time_s=cut_time_s)
+    job, records = start_job(partition_count=1), []
+    wait_until(lambda: records.extend(job.run_epoch(10)) or len(records) > 100, interval_s=0)
+    assert job.get_unread_since_s() == cut_times_s[1]
+
+
 def test_wrong_options_are_named(upstream):
     with pytest.raises(LookupError, match="has no sink 'other'; its sinks are: output, windows, mixed"):
         read_to_end(start_job("other"))

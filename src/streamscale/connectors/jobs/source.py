@@ -165,7 +165,9 @@ class JobSource(Source):
         batch = concatenate_batches([each for each in batches if len(each)] or [Batch.from_records([], 0, [])])
         batch.input_indexes = None
         next_offsets = [each.end for each in reads]
-        return SourceBatch(batch, np.concatenate([np.empty(0, np.int64), *offsets]), record_counts, next_offsets)
+        cut_times_ms = [int(each.parts[-1][0].cut_time_s * 1000) if each.parts else 0 for each in reads]
+        all_offsets = np.concatenate([np.empty(0, np.int64), *offsets])
+        return SourceBatch(batch, all_offsets, record_counts, next_offsets, min_arrival_times_ms=cut_times_ms)
 
     def take_proofs(self, offsets: Mapping[str, int]) -> dict[str, bytes]:
         proofs = {}
