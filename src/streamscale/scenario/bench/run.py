@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import math
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -14,7 +15,7 @@ from streamscale.autoscaler.settings import PolicyName
 from streamscale.checkpoint.manifest import RescaleMode
 from streamscale.cluster.api import ClusterStatus, NodeLedgerEntry
 from streamscale.cluster.metadata.factory import open_metadata_store
-from streamscale.cluster.roles import PYTHON_GC_THRESHOLD
+from streamscale.cluster.roles import CONTROLLER_GIL_SWITCH_INTERVAL_S, PYTHON_GC_THRESHOLD
 from streamscale.cluster.time_slices import iterate_in_time_slices
 from streamscale.errors import ClusterUnavailableError
 from streamscale.scenario.bench.cluster import BenchCluster
@@ -49,14 +50,19 @@ SAMPLED_JOBS_PER_S = 250
 
 
 @contextmanager
-def _avoid_long_collections() -> Iterator[None]:
-    """A full collection of a fleet's traces takes a second, which would count towards the freshness of every job."""
-    thresholds = gc.get_threshold()
+def _limit_reader_delays() -> Iterator[None]:
+    """This process's pauses would count towards the freshness of every job.
+
+    A full collection of a fleet's traces takes a second, and a log read among busy threads waits 0.1 s for the GIL.
+    """
+    thresholds, switch_interval_s = gc.get_threshold(), sys.getswitchinterval()
+    sys.setswitchinterval(CONTROLLER_GIL_SWITCH_INTERVAL_S)
     gc.set_threshold(PYTHON_GC_THRESHOLD, thresholds[1], PYTHON_GC_THRESHOLD)
     try:
         yield
     finally:
         gc.set_threshold(*thresholds)
+        sys.setswitchinterval(switch_interval_s)
 
 
 class BenchRun:
@@ -113,7 +119,7 @@ class BenchRun:
                 follower = CommitFollower(self.store, self.shards.values(), self.traces, self.timer.get_time_s)
                 stack.callback(follower.stop)
                 tasks.create_task(asyncio.to_thread(follower.follow_commits))
-                stack.enter_context(_avoid_long_collections())
+                stack.enter_context(_limit_reader_delays())
                 await self._run_traffic(observer, start_delay_s)
                 await self._drain_sources()
                 self.drained_s = self.timer.get_time_s()
