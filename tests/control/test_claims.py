@@ -28,6 +28,18 @@ def test_starting_nodes_are_kept_while_their_job_recovers():
     assert (len(cluster.get_slots("job")), cluster.request_count) == (8, 4)
 
 
+def test_starting_nodes_are_kept_while_the_policy_measures_their_job():
+    cluster = start_cluster({"job": (4, 3.6)})
+    cluster.set_decision("job", 8, 7.2)
+    cluster.run_cycles(2)
+    cluster.loop.jobs["job"].autoscaler.awaits_measurement = lambda _: True
+    cluster.set_decision("job", 4, 3.6)
+    cluster.run_cycles(STARTUP_S // 2)
+    cluster.set_decision("job", 8, 7.2)
+    cluster.run_cycles(STARTUP_S // 2)
+    assert (len(cluster.get_slots("job")), cluster.request_count) == (8, 4)
+
+
 @pytest.mark.parametrize(("constraint", "expected_count"), [("demand", 4), ("hot_key", 2)])
 def test_nodes_are_kept_for_a_late_job_that_could_use_them(constraint, expected_count):
     cluster = start_cluster({"job": (4, 3.6)})

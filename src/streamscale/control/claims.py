@@ -67,7 +67,8 @@ class Claims:
         starting_slots = sum([node.capacity.slot_count for node in nodes if not (node.is_ready or node.footprints)])
         for name in sorted(self._claims.keys() | cycle.pending.keys() | self.late_jobs):
             job, claim = cycle.jobs[name], self._claims.setdefault(name, _Claim(now_s))
-            is_deciding = job.view.is_running and not job.view.pending_placement and not job.lacks_metrics
+            is_deciding = job.view.is_running and not job.view.pending_placement
+            is_deciding &= not (job.lacks_metrics or job.awaits_measurement)
             self._update_claim(cycle, job, claim, is_deciding)
             is_late, is_expired = name in self.late_jobs, now_s - claim.renewed_at_s >= timeout_s
             if now_s - claim.awaited_at_s >= MIN_CLAIM_S:

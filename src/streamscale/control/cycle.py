@@ -22,6 +22,7 @@ from streamscale.scheduler.steps import MAX_STEP_S
 MAX_SEARCH_COST_S = 0.25
 _MIN_PHASE_COST_S = 0.05  # that each kind of move gets even so
 _MAX_SMALL_JOB_SUBTASK_COUNT = 100
+_SUM_COST_S_PER_NODE = 1.5e-6  # the approximate CPU time of sum_available_slots
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -166,6 +167,7 @@ class Cycle:
         """Return the capacity that other jobs leave on the ready nodes or, with may_wait, on max_nodes nodes."""
         new_node_count = max(0, self.settings.max_nodes - len(self.ledger.nodes)) * may_wait
         slots = float(new_node_count * self.settings.node_capacity.slot_count)
+        self.ledger.search_cost_s += _SUM_COST_S_PER_NODE * len(self.ledger.nodes)
         for node in self.ledger.nodes.values():
             if (node.is_ready or may_wait) and not node.is_cordoned:
                 own = node.footprints.get(job.view.name)
