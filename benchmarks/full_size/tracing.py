@@ -266,7 +266,7 @@ HOOKS = {
         "Attempt.start_epoch": call_after(record_command),
     },
     "streamscale.engine.exchange.value_reads": {"ValueClient.read_values": call_after(record_read_bytes)},
-    "streamscale.storage.base": {"ObjectStore.get_ranges": trace_store_read},
+    "streamscale.engine.exchange.shared_reads": {"SharedSegmentReader.get_ranges": trace_store_read},
     "streamscale.engine.worker.slot_budget": {"SlotBudget.charge_busy_time": call_after(record_budget_wait)},
     "streamscale.engine.exchange.peers": {"PeerNetwork._receive_message": call_after(record_arrival)},
     "streamscale.cluster.coordinator.epochs.acknowledgements": {

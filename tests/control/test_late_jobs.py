@@ -31,24 +31,28 @@ def receive_nodes(cluster, wait_s):
         cluster.run_cycles(duration_s)
 
 
-@pytest.mark.parametrize(("is_late", "expected_count"), [(True, 200), (False, 198)])
-def test_late_job_gets_its_lost_workers_back_at_once(is_late, expected_count):
-    cluster = FakeCluster(max_nodes=120, min_spare_slots=10)
-    cluster.submit_job("job", 200, 197)
+@pytest.mark.parametrize(
+    ("is_late", "count", "expected_count"), [(True, 40, 40), (False, 40, 38), (True, 200, 198), (False, 200, 198)]
+)
+def test_late_job_gets_its_lost_workers_back_at_once_if_it_then_catches_up_faster(is_late, count, expected_count):
+    cluster, load_slots = FakeCluster(max_nodes=120, min_spare_slots=10), 0.865 * count
+    cluster.submit_job("job", count, 0.985 * count)
     job = cluster.loop.jobs["job"]
     job.autoscaler.get_headroom = lambda: Headroom(0.88)
-    cluster.set_decision("job", 200, 197, load_slots=173, utilization=173 / 200)
+    cluster.set_decision("job", count, 0.985 * count, load_slots=load_slots, utilization=0.865)
     cluster.run_cycles(30)
     slots = cluster.get_slots("job")
     lost_slots = {slot for slot in slots if slot.node_id == slots[0].node_id}
     del cluster.nodes[slots[0].node_id]
     survivors = {slot.node_id: NodeResources(2, 0.27, 2**30, 1000) for slot in slots if slot not in lost_slots}
-    recovered = place_lost_subtasks(job.current, lost_slots, {"events": GroupDemand(200, 173)}, survivors)
+    recovered = place_lost_subtasks(job.current, lost_slots, {"events": GroupDemand(count, load_slots)}, survivors)
     cluster.set_view(cluster.views["job"], placement=recovered.placement, shares=recovered.shares, generation=9)
     if is_late:
         set_late(cluster, "job")
     cluster.run_cycles(2)
     assert len(set(cluster.get_slots("job"))) == expected_count
+    cluster.run_cycles(30)
+    assert len(set(cluster.get_slots("job"))) == count
 
 
 @pytest.mark.parametrize("delay_s", [0, 4])

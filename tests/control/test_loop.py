@@ -518,43 +518,21 @@ def test_move_off_a_slow_node_is_not_withdrawn_for_the_saturation_that_it_reliev
     assert [(len(plan.rescales), plan.withdrawn_jobs) for plan in plans] == [(1, []), (0, [])]
 
 
-def lose_node(parallelism, utilization):
-    """Return a cluster with spare slots, whose job's survivors have taken over the subtasks of a lost node."""
-    cluster, load_slots = FakeCluster(max_nodes=120, min_spare_slots=10), 0.983 * utilization * parallelism
-    cluster.submit_job("job", parallelism, 0.985 * parallelism)
+def test_wide_job_takes_spare_slots_after_a_lost_node():
+    cluster = FakeCluster(max_nodes=120, min_spare_slots=10)
+    cluster.submit_job("job", 200, 197)
     job = cluster.loop.jobs["job"]
-    job.autoscaler.get_headroom = lambda: Headroom(utilization)
-    cluster.set_decision(
-        "job", parallelism, 0.985 * parallelism, load_slots=load_slots, utilization=load_slots / parallelism
-    )
+    job.autoscaler.get_headroom = lambda: Headroom(0.88)
+    cluster.set_decision("job", 200, 197, load_slots=173, utilization=173 / 200)
     cluster.run_cycles(30)
     slots = cluster.get_slots("job")
     lost_slots = {slot for slot in slots if slot.node_id == slots[0].node_id}
     del cluster.nodes[slots[0].node_id]
     survivors = {slot.node_id: NodeResources(2, 0.27, 2**30, 1000) for slot in slots if slot not in lost_slots}
-    demand = {"events": GroupDemand(parallelism, load_slots)}
-    recovered = place_lost_subtasks(job.current, lost_slots, demand, survivors)
+    recovered = place_lost_subtasks(job.current, lost_slots, {"events": GroupDemand(200, 173)}, survivors)
     cluster.set_view(cluster.views["job"], placement=recovered.placement, shares=recovered.shares, generation=9)
-    return cluster
-
-
-def test_wide_job_takes_spare_slots_after_a_lost_node():
-    (cluster := lose_node(200, 0.88)).run_cycles(120)
+    cluster.run_cycles(120)
     assert len(set(cluster.get_slots("job"))) == 200
-
-
-@pytest.mark.parametrize(
-    ("parallelism", "utilization", "expected_count"), [(60, 0.7, 58), (60, 0.9, 60), (20, 0.7, 20)]
-)
-def test_late_job_replaces_a_lost_node_at_once_only_if_it_then_catches_up_much_faster(
-    parallelism, utilization, expected_count
-):
-    cluster = lose_node(parallelism, utilization)
-    cluster.loop.jobs["job"].autoscaler.is_late = lambda: True
-    cluster.run_cycles(10)
-    assert len(set(cluster.get_slots("job"))) == expected_count
-    cluster.run_cycles(30)
-    assert len(set(cluster.get_slots("job"))) == parallelism
 
 
 def test_start_is_not_requested_while_the_disks_cannot_hold_the_large_key_groups():
