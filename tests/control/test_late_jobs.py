@@ -32,7 +32,7 @@ def receive_nodes(cluster, wait_s):
 
 
 @pytest.mark.parametrize(
-    ("is_late", "count", "expected_count"), [(True, 40, 40), (False, 40, 38), (True, 200, 198), (False, 200, 198)]
+    ("is_late", "count", "expected_count"), [(True, 66, 66), (False, 66, 64), (True, 200, 198), (False, 200, 198)]
 )
 def test_late_job_gets_its_lost_workers_back_at_once_if_it_then_catches_up_faster(is_late, count, expected_count):
     cluster, load_slots = FakeCluster(max_nodes=120, min_spare_slots=10), 0.865 * count
