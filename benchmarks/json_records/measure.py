@@ -94,6 +94,7 @@ def measure_flink(name, paths, event_count):
 
 def measure_workload(name, arguments, directory):
     workload, paths = workloads.WORKLOADS[name], [directory / "warmup.jsonl", directory / "measured.jsonl"]
+    workload = workload._replace(event_count=arguments.event_count or workload.event_count)
     write_events(workload, *paths)
     limit_s, *outputs = run_plain_loop(name, *paths)
     if arguments.flink:
@@ -113,6 +114,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", nargs="+", choices=workloads.WORKLOADS)
     parser.add_argument("--collections", action="store_true", help="use MapState or ListState")
+    parser.add_argument("--event-count", type=int, help="the length of the backlog, instead of the workload's own")
     parser.add_argument("--bytewax-python", help="measure Bytewax, with this interpreter that has it and msgspec")
     parser.add_argument("--flink", action="store_true", help="measure struct, dict or list in Java on Flink's RocksDB")
     arguments = parser.parse_args()

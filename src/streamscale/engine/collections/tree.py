@@ -7,6 +7,7 @@ An entry of an inner page has the lowest subkey of a child, or none for the firs
 
 from bisect import bisect_left
 from collections.abc import Iterator
+from functools import lru_cache
 
 import msgspec
 
@@ -178,7 +179,7 @@ class PageTree(msgspec.Struct, eq=False, gc=False):
 
     def list_child_addresses(self) -> list[int]:
         """Return the pages directly below the root."""
-        return self._list_addresses(self.header.root) if self.header.height else []
+        return self._list_addresses(_list_children(self.header.root)) if self.header.height else []
 
     def commit_changes(self) -> None:
         """Make the changes so far permanent. The caller must then store the header."""
@@ -201,16 +202,15 @@ class PageTree(msgspec.Struct, eq=False, gc=False):
         if self._low < subkey < self._high:
             return self._leaf
         page, low, high = self.header.root, b"", _ABOVE_ALL
-        probe = b"\xff%b%c" % (subkey, not is_exclusive)
+        probe = subkey + (b"\0" if is_exclusive else b"\1")
         for level in reversed(range(self.header.height)):
-            end = _find_position(page, probe)
-            start = page.rfind(_SEPARATOR_CODE, 0, end)
-            child_low, page_id = _parse_child(page[start + 1 : end])
+            index = bisect_left(entries := _list_children(page), probe)
+            child_low, page_id = _parse_child(entries[index - 1])
             low = child_low or low
-            if end + 1 < len(page):
-                high = page[end + 1 : page.find(0, end)]
+            if index < len(entries):
+                high = entries[index].partition(b"\0")[0]
             if not level and low and low == self._high and self._pages.has_slow_reads:  # a scan
-                self._pages.prefetch_pages(self._list_addresses(page[start:])[:MAX_PREFETCHED_PAGE_COUNT])
+                self._pages.prefetch_pages(self._list_addresses(entries[index - 1 :][:MAX_PREFETCHED_PAGE_COUNT]))
             page = self._read_page(page_id)
         self._low, self._high, self._leaf, self._leaf_id = low, high, page, page_id
         return page
@@ -279,12 +279,12 @@ class PageTree(msgspec.Struct, eq=False, gc=False):
         return entries
 
     def _free_subtree(self, page_id: int, height: int) -> None:
-        for child_id in _list_child_ids(self._read_page(page_id)) if height else ():
-            self._free_subtree(child_id, height - 1)
+        for entry in _list_children(self._read_page(page_id)) if height else ():
+            self._free_subtree(_parse_child(entry)[1], height - 1)
         self._freed_ids.append(page_id)
 
-    def _list_addresses(self, page: bytes) -> list[int]:
-        return list(map(self._get_address, _list_child_ids(page)))
+    def _list_addresses(self, entries: tuple[bytes, ...]) -> list[int]:
+        return [self._get_address(_parse_child(entry)[1]) for entry in entries]
 
     def _get_address(self, page_id: int) -> int:
         return self._pages.base_addresses[self._key_index] + page_id
@@ -337,8 +337,10 @@ def _join_entries(entries: list[bytes]) -> bytes:
     return _SEPARATOR.join([b"", entries[0][entries[0].find(0) :], *entries[1:], b""])
 
 
-def _list_child_ids(page: bytes) -> list[int]:
-    return [_parse_child(entry)[1] for entry in page[1:-1].split(_SEPARATOR)]
+@lru_cache(maxsize=256)  # Up to 5 MB. A miss costs as much as one _find_position.
+def _list_children(page: bytes) -> tuple[bytes, ...]:
+    """Return the entries of an inner page."""
+    return tuple(page[1:-1].split(_SEPARATOR))
 
 
 def _parse_child(entry: bytes) -> tuple[bytes, int]:

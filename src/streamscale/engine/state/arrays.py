@@ -4,6 +4,7 @@ import math
 import mmap
 import os
 import resource
+import sys
 import time
 from collections.abc import Iterator
 from operator import mul
@@ -68,6 +69,12 @@ class SpillingArray:
             if checksum & 0xFFFFFFFF != self._checksums.item(index):
                 raise CorruptObjectError(f"local state file {self._path} is corrupt: it does not match its checksums")
         return content
+
+    def read_integer(self, index: int) -> int:
+        """Like read_element, for an array of unsigned integers."""
+        if self._checksums is None:
+            return int(self._data.item(index))
+        return int.from_bytes(self.read_element(index), sys.byteorder)
 
     def put(self, indexes: Rows, elements: NDArray[Any]) -> None:
         """Of several elements with the same index, the last one remains."""

@@ -1,7 +1,6 @@
 """A vectorised open-addressing hash index from 128-bit key identities to row numbers."""
 
 import struct
-import sys
 from pathlib import Path
 
 import numpy as np
@@ -45,9 +44,9 @@ class HashIndex:
     def find_row(self, key_hash: int, tag: int) -> tuple[int, bytes]:
         """Like find_rows for one identity, without NumPy's fixed cost. The content of NO_ROW is empty."""
         identity = _IDENTITY.pack(key_hash, tag)
-        for slots in filter(None, (self._slots, self._previous_slots)):
+        for slots in (self._slots,) if self._previous_slots is None else (self._slots, self._previous_slots):
             position, step, mask = key_hash + tag, 0, len(slots) - 1
-            while (row := int.from_bytes(slots.read_element(position & mask), sys.byteorder)) != NO_ROW:
+            while (row := slots.read_integer(position & mask)) != NO_ROW:
                 if (content := self._records.read_element(row)).startswith(identity):
                     return row, content
                 step += 1
