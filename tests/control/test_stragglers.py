@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks.simulate_stragglers import simulate_peak
+from streamscale.autoscaler.decision import Headroom
 from streamscale.autoscaler.metrics import JobMetrics, OperatorMetrics
 from streamscale.autoscaler.settings import JobSettings
 from streamscale.autoscaler.work import GroupWork
@@ -54,6 +55,13 @@ def test_job_stays(node_count, speed, options):
     cluster = start_job(node_count)
     run_job(cluster, 20, {"n3": speed}, **options)
     assert cluster.rescales == []
+
+
+def test_job_leaves_a_straggler_before_it_is_late_although_stragglers_have_lowered_its_saturation(monkeypatch):
+    cluster = start_job()
+    monkeypatch.setattr(Headroom, "saturation", 0.72)
+    run_job(cluster, 12, {"n3": 0.4}, busy_fraction=0.7, freshness_s=4.0)
+    assert "n3" not in get_job_node_ids(cluster)
 
 
 def test_paused_job_stays():

@@ -37,11 +37,13 @@ _EVICTION_INTERVAL_RATIO = 2.0
 _MAX_SLOWEST_SPEED = SLOW_NODE_SPEED**2
 # What a job reaches on noisy hosts. If no node can be replaced, further evictions must leave it enough for its load.
 _MAX_UTILIZATION = 0.8
+# Of the freshness target. An eviction takes about 10 s, in which a job that is this far behind can become late.
+_ENDANGERED_FRACTION = 0.7
 
 
 class _JobState(msgspec.Struct):
     sampled_at_s: float
-    late_load: RunningMean = RunningMean()  # the mean load of its busiest group, since the job has been late
+    late_load: RunningMean = RunningMean()  # the mean load of its busiest group, since the job has been nearly late
     evicted_at_s: float = -math.inf
     retry_at_s: float = -math.inf
 
@@ -65,7 +67,8 @@ class StragglerObserver:
             mean, sampled_at_s = self._speeds.get(node_id, (RunningMean(), now_s - 1))
             self._speeds[node_id] = _add_value(mean, speed / median_speed, now_s - sampled_at_s), now_s
         state = self._jobs.setdefault(job, _JobState(now_s))
-        if not job.autoscaler.is_late():
+        is_endangered = metrics.freshness_s > _ENDANGERED_FRACTION * job.view.settings.freshness_target_s
+        if not (is_endangered or job.autoscaler.is_late()):
             state.late_load = RunningMean()
         elif (load := job.work.compute_max_group_load()) is not None:
             state.late_load = _add_value(state.late_load, load, now_s - state.sampled_at_s)
@@ -120,9 +123,13 @@ def _may_move(cycle: Cycle, job: ManagedJob) -> bool:
 
 
 def _has_idle_capacity(job: ManagedJob, late_load: RunningMean) -> bool:
-    """Return whether the job is late although every group could do SUFFICIENT_GAIN more."""
-    share = late_load.value / job.autoscaler.get_headroom().saturation
-    return _MIN_SATURATION_SHARE < share < 1 / (1 + SUFFICIENT_GAIN)
+    """Return whether the job is nearly late although every group could do more without its stragglers.
+
+    Their own variation lowers the job's saturation, so that alone would never show idle capacity.
+    """
+    saturation = job.autoscaler.get_headroom().saturation
+    max_load = max(_MAX_UTILIZATION, saturation / (1 + SUFFICIENT_GAIN))
+    return _MIN_SATURATION_SHARE * saturation < late_load.value < max_load
 
 
 def _select_stragglers(cycle: Cycle, job: ManagedJob, has_evicted: bool) -> list[str]:

@@ -246,7 +246,7 @@ class EpochPacer:
         is_scheduled = now_s >= self._next_checkpoint_s - _TIME_TOLERANCE_S
         if self._parameters.has_even_checkpoints and not self._is_near_record_limit:
             epoch_count = self._uncheckpointed_epoch_count
-            is_early |= epoch_count * self._min_length_s > self._interval_s + _TIME_TOLERANCE_S
+            is_early |= epoch_count * self._get_min_length_s() > self._interval_s + _TIME_TOLERANCE_S
             is_scheduled &= not self.is_backlogged or epoch_count >= self._epochs_per_checkpoint
         is_store_slow = undurable_epoch_count * self._min_length_s > self._interval_s
         if not is_store_slow and (interval_s := self._get_interval_s()) < self._interval_s:
