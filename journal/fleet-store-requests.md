@@ -65,3 +65,20 @@ I expect 35 to 45 a second for that day, or 22 to 28%. That is not measured. The
 | 1,000 jobs in a shard | 5.3, which gives 14% | One coordinator process would take 0.5 s for each tick, of a small job's 0.8 s of slack, and a takeover twice as long |
 | One phase for all jobs of a shard, and an entry every 3 s | 5.3 | Medium and large jobs would be 4 s behind instead of 2, and have no time left for a sink or a failover |
 | Four nodes share a bundle | 11.5 | One slow node would delay the jobs of four, and slow nodes are the main cause of lateness |
+| Ticks 1.5 s apart | 7.8, which gives 12.5% | A node's tick would last 1.2 s instead of 0.8, and take half of a small job's slack. Medium jobs would still write every second |
+| A head every 30 s, and a quarter of the controller's periodic writes | 3.2, which gives 15.3% | It does not reach the target, and the loss of a log's last 30 s would go undetected |
+
+800 jobs on three nodes and two shards, for 110 s without moves, wrote 3.1 state bundles, 1.9 entries and 1.0 controller records a second, and no output bundle (measured). So a steady fleet is at the floor.
+The table counts only PUTs. The collector's listings, and the GET that verifies each entry's term, add the price of 2.6 PUTs a second, which makes 19%.
+
+Bundles and entries alone are 14.4%, so no trimming of the rest reaches the target on nodes of 4 cores. On nodes of 8 cores, the same fleet's floor is 12.5%, or 14% with all requests (calculated).
+
+## The fold of a large shard
+
+With one entry a second, 500 jobs and inline output, a history object can have 30,000 commits and 200 MB. The coordinator regrouped them all at the hundredth entry, and then concatenated the blocks while it held the GIL.
+A small job has 0.8 s of slack. For such an object (measured on synthetic entries, twice each):
+
+| | Pause of the event loop |
+| --- | --- |
+| Before | 0.22 s to regroup, and 0.20 s to concatenate |
+| Regrouped with each entry; `bytes.join`, which releases the GIL | 2 ms for each entry, and 0.08 s |

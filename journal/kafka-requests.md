@@ -27,9 +27,20 @@ Per job and second, for 20 events/s (measured, one run each of 30 s, on two shar
 
 The idle wide topic went from 0.755 to 0.045 cores, and a topic of 8 partitions from 0.026 to 0.018 (mocks).
 
+## On real brokers
+
+An epoch that reports loads polled twice, for that report and for the metrics. They now share one poll. `python -m benchmarks.kafka_requests` reads the clients' own statistics.
+Per job, on 3 brokers of Kafka 4.3 with 12 partitions and 20 events/s (measured, one run of 24 s each, on two cores):
+
+| Jobs | ListOffsets a second: before, after | Metadata | Fetch | Connections | For 12 brokers (calculated) |
+| --- | --- | --- | --- | --- | --- |
+| 2, with epochs of 1 s | 4.7, 3.8 | 1.0 | 20 | 7 | 15 ListOffsets, 25 connections |
+| 12, with long epochs | 1.6, 1.7 | 0.35 | 20 | 7 | 6.6 ListOffsets, 25 connections |
+
 ## What remains
 
-The targets for the first row were 13 connections, 12 ListOffsets and 0.3 Metadata requests. They are missed.
+The targets for two jobs on 12 brokers were 13 connections, 12 ListOffsets and 0.3 Metadata requests. They are missed. One poll a second is already 12 ListOffsets, and the search for open
+transactions adds a third. An epoch with input needs one description, which is 1 or 0.33 a second. In a fleet only the ListOffsets meet their target.
 
 | Option | Why it was not built |
 | --- | --- |
@@ -39,4 +50,6 @@ The targets for the first row were 13 connections, 12 ListOffsets and 0.3 Metada
 | One client for a node's jobs | The agent would need each job's credentials |
 
 On real brokers fetches are now most of the requests: 20 a second, one per message. A job with long epochs could pause its partitions between them and
-fetch once per epoch. With no fetch outstanding it could also query offsets on the same connections. That is the next thing to try.
+fetch once per epoch. With no fetch outstanding it could also query offsets on the same connections. That is not built. Unassigning a partition makes
+every epoch fetch its last message again, and query its first offset if retention has deleted that. With `pause`, the client purges its queue and chooses where to resume, and the fetcher would take
+a wrong choice for a gap of compaction. It needs fault tests of its own.

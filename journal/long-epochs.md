@@ -44,6 +44,10 @@ three alternating runs, which differed by at most 14%. A cluster of 800 jobs ran
 After later changes to the file source the ratios were 0.42 and 0.55 (12 jobs of each version at the same time on two cores, one run). The profile was still flat.
 With the [epoch queue](epoch-queue.md) they are 0.21, 0.44 and 0.53 (16 jobs of each, in the same way).
 
+An idle job's epochs then moved from 30 to 60 s apart, which gave **0.19**, 0.41 and 0.53 (0.61, 5.6 and 13.8 ms/s against 3.15, 13.6 and 25.9; the same method, one run).
+At 25 events/s, 68% of a worker's samples are in the interpreter, 17% in NumPy and 7% in the kernel. Sources take 31% of its tasks' time, the two stateful operators 28% and the checkpoint 11%. No
+function has 3% by itself. A third would need a fifth less of everything, or a period of 4 s, for which the freshness target has no room.
+
 Both misses have a cause. This job closes a window every 10 s, so it has 4.3 epochs where it had 10. And its records cost 23 µs each in
 both versions, which is a third of the old figure at 250 events/s. With the agent, the idle ratio is 0.27. Much of the agent's and the controller's
 cost does not depend on the number of jobs, and is divided by only 40 here.
