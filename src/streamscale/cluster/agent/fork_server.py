@@ -1,7 +1,7 @@
-"""The process from which workers are forked: python -m streamscale.cluster.agent.fork_server DESCRIPTOR STORE MODULE
+"""The process from which workers are forked: python -m streamscale.cluster.agent.fork_server DESCRIPTOR CONFIG
 
-It imports the modules and opens the store once, and has no threads, so a worker starts in milliseconds and shares
-their memory. MODULE provides run_worker. See journal/fork-server.md.
+It imports the modules, opens the store and loads the certificate once. It has no threads, so a worker starts in
+milliseconds and shares that memory. See journal/fork-server.md.
 """
 
 import faulthandler
@@ -25,9 +25,12 @@ import numpy.random
 
 from streamscale.cluster.version_sharing import inherit_cluster_version
 from streamscale.engine.worker.config import WorkerConfig, open_worker_store
+from streamscale.errors import InvalidInputError
 from streamscale.logs import configure_logging
 from streamscale.submission import requirements
+from streamscale.transport.addresses import LOOPBACK_HOST
 from streamscale.transport.connection import read_frame_blocking
+from streamscale.transport.credentials import Credentials, TlsFiles
 
 # (pid, whether the process has exited, its exit code or the negated signal number)
 PROCESS_NOTICE = struct.Struct("<i?i")
@@ -39,6 +42,12 @@ _RESTART_ARGUMENT = "--restarted-worker"
 _LAZY_MODULES = ("streamscale.api.public", "encodings.idna")
 _WORKER_OOM_SCORE_INCREMENT = 500
 _MAX_OOM_SCORE_ADJUSTMENT = 1000
+
+
+class ForkServerConfig(msgspec.Struct, frozen=True):
+    worker_module: str  # it provides run_worker
+    store_url: str
+    tls: TlsFiles | None
 
 
 class _Server:
@@ -140,6 +149,15 @@ def _serve_agent(worker_module: ModuleType, config: WorkerConfig, agent_socket: 
             traceback.print_exc(file=traceback_file)
 
 
+def _preload_worker(config: ForkServerConfig) -> ModuleType:
+    """Do what each worker would repeat. See journal/mass-restarts.md."""
+    worker_module, *_ = [importlib.import_module(name) for name in (config.worker_module, *_LAZY_MODULES)]
+    with suppress(InvalidInputError):  # The agent reports it.
+        open_worker_store(config.store_url)
+        Credentials("", config.tls).get_server_context(LOOPBACK_HOST)
+    return worker_module
+
+
 def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches the whole process group; the agent handles it.
     inherit_cluster_version()
@@ -148,8 +166,7 @@ def main() -> None:
             config = msgspec.msgpack.decode(config_file.read(), type=WorkerConfig)
         _serve_agent(importlib.import_module(sys.argv[2]), config, socket.socket(fileno=int(sys.argv[3])))
         os._exit(1)
-    worker_module, *_ = [importlib.import_module(name) for name in (sys.argv[3], *_LAZY_MODULES)]
-    open_worker_store(sys.argv[2])
+    worker_module = _preload_worker(msgspec.json.decode(sys.argv[2], type=ForkServerConfig))
     # A collection in a worker would otherwise write to, and so copy, every page that holds an imported object.
     gc.freeze()
     _Server(socket.socket(fileno=int(sys.argv[1])), worker_module).serve_requests()

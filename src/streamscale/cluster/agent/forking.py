@@ -7,6 +7,7 @@ import subprocess
 import sys
 from contextlib import suppress
 
+import msgspec
 import psutil
 
 from streamscale.cluster.agent import fork_server
@@ -41,10 +42,10 @@ class ForkedProcess:
 
 
 class ForkClient:
-    def __init__(self, worker_module: str, store_url: str) -> None:
+    def __init__(self, config: fork_server.ForkServerConfig) -> None:
         self._socket, server_socket = socket.socketpair()
         with server_socket:
-            arguments = str(server_socket.fileno()), store_url, worker_module
+            arguments = str(server_socket.fileno()), msgspec.json.encode(config).decode()
             self._server = subprocess.Popen(
                 [sys.executable, "-P", "-m", fork_server.__name__, *arguments],
                 stdin=subprocess.DEVNULL,

@@ -15,6 +15,7 @@ from streamscale.cluster.agent.calls import CallServer
 from streamscale.cluster.agent.condition import NodeCondition
 from streamscale.cluster.agent.coordinator_links import CoordinatorLinks
 from streamscale.cluster.agent.core_affinity import protect_busy_workers
+from streamscale.cluster.agent.fork_server import ForkServerConfig
 from streamscale.cluster.agent.forking import ForkClient
 from streamscale.cluster.agent.launcher import WorkerLauncher
 from streamscale.cluster.agent.node import Node
@@ -58,7 +59,8 @@ async def run_agent(config: AgentConfig, worker_module: str = WORKER_MODULE) -> 
         metadata = open_metadata_store(access.metadata_url, credentials, _METADATA_POLL_INTERVAL_S)
         stack.push_async_callback(metadata.close)
         directory = stack.enter_context(_claim_worker_directory(Path(config.data_directory).absolute()))
-        fork_client = stack.enter_context(closing(ForkClient(worker_module, store.url)))
+        fork_config = ForkServerConfig(worker_module, store.url, credentials.tls)
+        fork_client = stack.enter_context(closing(ForkClient(fork_config)))
         tasks = asyncio.TaskGroup()
         packages = NodePackages(directory.parent, store)
         launcher = WorkerLauncher(config, credentials, store, fork_client, directory, packages)
