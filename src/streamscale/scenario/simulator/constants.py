@@ -31,6 +31,11 @@ SHIFT_MARGIN = 0.07  # nor below this excess over its group's level
 MIN_KEPT_SHARE = 0.2  # of a lender's own records
 BORROWED_COST_RATIO = 1.5  # of a record whose value may have to be read from its owner
 CONTINUED_LOAN_FRACTION = 0.9  # through the switch of a live rescale
+# The runs on shared hosts show these costs of a wide job too. See journal/simulator-model.md.
+EXCHANGE_EPOCH_COST_S = 0.0005  # of a subtask in each epoch, for each subtask of its group
+MAX_EXCHANGE_SUBTASK_COUNT = 12  # wider groups cost no more
+FILL_TRANSIT_COUNT = 4  # the shifts that fill added subtasks take at least this many checkpoints' transit times
+FILL_BUSY_RATIO = 0.7  # an added worker's mean load while it downloads, relative to the others'
 QUEUE_S_PER_STAGE = 0.1  # the epochs in flight hold this much work for each stage, wherever it queues
 
 RESERVE_S = 0.3  # reservations at the agents

@@ -87,6 +87,8 @@ class Controller:
         plan = self._plan_cycle(now_s)
         for action in plan.rescales:
             self._coordinator.begin_rescale(action)
+        for name in plan.withdrawn_jobs:
+            self._coordinator.withdraw_rescale(name)
         for _ in range(plan.node_request_count):
             self._nodes.request_node()
         if is_measured:

@@ -1,6 +1,7 @@
 """The simulated coordinator: starts jobs, and executes rescales and recoveries with the real balancing code."""
 
 import math
+import statistics
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from functools import partial
@@ -128,14 +129,21 @@ class Coordinator:
         assignment = msgspec.structs.replace(assignment, node_speeds=action.node_speeds)
         transfer = self._build_transfer(job, None if self._restarts_to_rescale else job.assignment, assignment)
         loaded_bytes = sum_by_node(transfer.sum_by_worker(self._sum_state_bytes(job)))
+        added_shares = [_sum_added_share(job.assignment, assignment, group) for group in job.spec.graph.groups]
+        is_growing = all(len(action.placement[key]) >= len(slots) for key, slots in job.assignment.placement.items())
+        has_interim = is_growing and any(added_shares) and not self._restarts_to_rescale
+        has_interim &= max(loaded_bytes.values(), default=0) >= MIN_INTERIM_BYTES
         if self._restarts_to_rescale:
             prefetch_s, pause_s = 0.0, constants.RESTART_S + self._estimate_cost(job, transfer, {}).duration_s
         else:
             is_slow = min(action.node_speeds.values(), default=1.0) < SLOW_NODE_SPEED
-            prefetch_s, pause_s = self._start_prefetch(job, transfer, may_copy_from_peers=not is_slow)
-        ready_s = now_s + constants.RESERVE_S + _estimate_deploy_s(job.assignment, assignment) + prefetch_s
+            prefetch_s, pause_s = self._start_prefetch(job, transfer, not is_slow, has_interim)
+        deployed_s = now_s + constants.RESERVE_S + _estimate_deploy_s(job.assignment, assignment)
         # The first checkpoint of the new generation follows the epochs in flight.
         transit_s = self._dataflow.latency.get_transit_s(job.index, float(self._dataflow.ages_s[job.index]))
+        ready_s = deployed_s + prefetch_s
+        if self._dataflow.has_wide_costs:  # so do the report of the state's size, and each shift
+            ready_s = deployed_s + transit_s + max(prefetch_s, has_interim * constants.FILL_TRANSIT_COUNT * transit_s)
         switch_s = math.ceil(ready_s / self._interval_s) * self._interval_s
         switch_s += max(transit_s - constants.MIN_RESCALE_COMMIT_S, 0.0)
         finished_s = switch_s + pause_s + constants.MIN_RESCALE_COMMIT_S
@@ -145,10 +153,8 @@ class Coordinator:
         # A restart deletes the old copies before it loads the new ones.
         job.rescale = rescale = Rescale(assignment, {} if self._restarts_to_rescale else loaded_bytes, measurement)
         self.rescales_in_flight[name] = rescale
-        added_shares = [_sum_added_share(job.assignment, assignment, group) for group in job.spec.graph.groups]
-        is_growing = all(len(action.placement[key]) >= len(slots) for key, slots in job.assignment.placement.items())
-        if is_growing and any(added_shares) and max(rescale.loaded_bytes.values(), default=0) >= MIN_INTERIM_BYTES:
-            rescale.interim_s = ready_s - prefetch_s + constants.INTERIM_SWITCH_S
+        if has_interim:
+            rescale.interim_s = deployed_s + constants.INTERIM_SWITCH_S
             self._dataflow.start_filling(job.index, rescale.interim_s, rescale.interim_s + prefetch_s, added_shares)
 
         def switch_owners() -> None:
@@ -168,6 +174,14 @@ class Coordinator:
 
         self._clock.call_at(switch_s, switch_owners)
         self._clock.call_at(finished_s, commit_rescale)
+
+    def withdraw_rescale(self, name: str) -> None:
+        """Abort the job's rescale, unless its subtasks have begun to change."""
+        job, now_s = self.jobs[name], self._clock.now_s
+        if job.rescale and job.is_running and now_s < job.rescale.interim_s:
+            job.rescale.measurement.finished_s = now_s
+            self._dataflow.end_transfer(job.index)
+            self._end_rescale(job, job.rescale)
 
     def recover_job(self, job: RunningJob, delay_s: float) -> None:
         """Roll job back, abort its rescale, and after delay_s restart its lost subtasks on the remaining nodes."""
@@ -285,13 +299,18 @@ class Coordinator:
         return estimate_cost(worker_bytes, key_counts, busy_fractions, self._cluster)
 
     def _start_prefetch(
-        self, job: RunningJob, transfer: StateTransfer, may_copy_from_peers: bool
+        self, job: RunningJob, transfer: StateTransfer, may_copy_from_peers: bool, has_interim: bool
     ) -> tuple[float, float]:
         """Return (prefetch_s, pause_s). Each prefetch round loads what changed during the previous one."""
         dataflow = self._dataflow
         copied_bytes = max(transfer.sum_by_worker(self._sum_state_bytes(job), True).values(), default=0.0)
         from_peers = may_copy_from_peers and copied_bytes <= MAX_PEER_COPY_BYTES
-        load_s, cpu_s = self._estimate_cost(job, transfer, dataflow.get_busy_fractions(job.index), from_peers)
+        busy_fractions = dataflow.get_busy_fractions(job.index)
+        if has_interim and dataflow.has_wide_costs:
+            added_fraction = constants.FILL_BUSY_RATIO * statistics.median(busy_fractions.values())
+            receivers = transfer.sum_by_worker(self._sum_state_bytes(job))
+            busy_fractions = dict.fromkeys(receivers, added_fraction) | busy_fractions
+        load_s, cpu_s = self._estimate_cost(job, transfer, busy_fractions, from_peers)
         change_rates = self._sum_by_group(job, dataflow.input_rates * dataflow.workload.update_bytes)
         node_rates = sum_by_node(transfer.sum_by_worker(change_rates))
         change_ratio = max(node_rates.values(), default=0.0) / (self._cluster.network_mb_per_s * 2**20)

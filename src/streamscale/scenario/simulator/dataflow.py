@@ -61,6 +61,8 @@ class Dataflow:
         self.layout = Layout(topology)
         cluster, has_slow_node = table.cluster, any(each.action == "slow" for each in table.events)
         self.has_uneven_nodes = bool(node_speeds or cluster.speed_spread or has_slow_node)
+        # host_pause_s was fitted without the costs of a wide job, to a run with longer epochs.
+        self.has_wide_costs = bool(node_speeds or cluster.speed_spread) and not cluster.host_pause_s
         self._shifts = ShiftModel(self.layout, step_s) if self.has_uneven_nodes else None
         weights = [each for job in topology.jobs for each in get_key_group_weights(job.table).values()]
         # By forward group: the mean share of a key group, of which a lender keeps at least one.
@@ -95,6 +97,9 @@ class Dataflow:
         """Start a new attempt or generation, which resets the job's counters and ends its transfer."""
         self.layout.set_assignment(job_index, assignment, node_indexes)
         self.counters[:, self.topology.operator_slices[job_index]] = 0
+        self.end_transfer(job_index)
+
+    def end_transfer(self, job_index: int) -> None:
         self._transfers.pop(job_index, None)
         self._fillings.pop(job_index, None)
 
@@ -182,6 +187,10 @@ class Dataflow:
         paused_s = np.minimum(np.maximum(self.paused_until_s - step * step_s, 0), step_s)
         running_s = step_s - paused_s
         epoch_costs_s = (self.latency.epoch_rates * running_s)[topology.operator_jobs] * self._epoch_costs_s
+        if self.has_wide_costs:
+            peer_counts = np.minimum(layout.parallelism - 1, constants.MAX_EXCHANGE_SUBTASK_COUNT)
+            epoch_counts = (self.latency.epoch_rates * running_s)[topology.group_jobs]
+            epoch_costs_s[topology.first_operators] += epoch_counts * peer_counts * constants.EXCHANGE_EPOCH_COST_S
         worker_work_s = layout.sum_by_worker(topology.sum_by_group(inputs * costs_s), shares)
         overhead_s = layout.sum_by_worker(topology.sum_by_group(epoch_costs_s), 1.0)
         self._add_transfer_times(overhead_s, step * step_s)
