@@ -195,6 +195,16 @@ def test_full_cluster_serves_the_bottleneck_first():
     assert job.decision.groups["sessions"].constraint == "cluster_capacity"
 
 
+def test_scale_up_that_waits_for_a_full_cluster_stays_cut_and_follows_the_costs():
+    job = FluidJob(parallelism={"events": 3, "sessions": 5, "store": 2}, rates={"events": 15_500})
+    job.slot_limit, job.is_applying = 14, False
+    assert job.run_for(10).decision.get_parallelism() == {"events": 3, "sessions": 8, "store": 3}
+    job.costs_s["store"] /= 2
+    assert {job.run_for(1).decision.action for _ in range(20)} == {"rescale"}
+    assert {job.run_for(1).decision.refusal for _ in range(20)} == {"cluster_capacity"}
+    assert job.decision.get_parallelism() == {"events": 3, "sessions": 10, "store": 2}
+
+
 def test_scale_down_stops_at_the_size_that_fits_the_state():
     environment = Environment(build_timing(60), disk_per_node_bytes=400e6)
     job = FluidJob(environment=environment, rates={"events": 500}, gauges={"sessions": {"state_bytes": 1_200_000_000}})

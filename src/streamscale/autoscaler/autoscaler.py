@@ -58,6 +58,7 @@ class JobAutoscaler:
         self._freshness_s = 0.0  # the last that was reported
         self._input_time_s = math.inf  # of the last sample in which the job was fresh or its sources had advanced
         self.measured_at_s = -math.inf  # of the last sample that gave rates; a generation's first may give none
+        self.first_measured_at_s = -math.inf  # when every rate and cost had its first sample
         self.scale_up_since_s = -math.inf  # of the scale-up that the policy has proposed without a break
         # The last decision, if it changed nothing and no sample was added since.
         self._steady_decision: Decision | None = None
@@ -167,7 +168,7 @@ class JobAutoscaler:
                 # It would be applied once the backlog reserves less, as subtasks that only share the same slots.
                 granted = decision.get_parallelism()
                 pending = {name: min(count, granted[name]) for name, count in self._damping.pending.items()}
-                self._damping = replace(self._damping, pending=pending)
+                self._damping = replace(self._damping, pending=pending, is_cut=bool(pending))
             if settings.advisory:
                 decision = convert_to_advice(decision, reserve_slots(size, Proposal(parallelism, ""), parallelism, {}))
         if decision.is_measured and not is_rescaling:
@@ -302,6 +303,7 @@ class JobAutoscaler:
             )
             has_samples = all(cost.parallelism for cost in costs) and all(each.trend.sample_count for each in sources)
             self._is_measured = has_samples and not awaits_input
+            self.first_measured_at_s = now_s if self._is_measured else -math.inf
         max_age_s = self._config.environment.max_metrics_age_s
         return self._is_measured and self._observation.find_deferral(now_s, max_age_s) is None
 

@@ -20,6 +20,7 @@ MIN_SOURCE_SHARE = 0.05  # a source with less of the arrivals does not delay a s
 # Each recent scale-down that was undone within Timing.undo_window_s raises the cost of the next.
 UNDONE_COST_EXPONENT = 2.3
 REVERSAL_LOAD_RATIO = 1.2  # a group whose load has changed by this factor may change direction at once
+MIN_GROWTH_RATIO = 1.03  # of a job's subtasks; a smaller gain is within the noise of its loads
 UNDONE_HOLD_RATIO = 4.0  # between the holds after a group's consecutive undone scale-downs
 # A scale-up for one of these does not show that the scale-down before it has failed.
 PLANNED_CONSTRAINTS = ("schedule", "window_burst", "daily_pattern", "external_limit", "min_parallelism")
@@ -53,6 +54,7 @@ class Damping(msgspec.Struct, frozen=True):
     saving_s: float = 0.0  # what a scale-down would have saved so far, in seconds of the whole job's slots
     undone_count: float = 0.0  # decays with Timing.memory_s
     backlogs: BacklogHistory = BacklogHistory()
+    is_cut: bool = False  # pending is only the part that fits the cluster
 
 
 def damp_sizes(
@@ -74,6 +76,10 @@ def damp_sizes(
     small = [name for name in small if name not in unsampled]
     if (unsampled and not small) or any(cost.is_overestimated(config.timing.smoothing_s) for cost in small_costs):
         is_measured = False
+    # The slots of a full cluster are divided again by the current loads.
+    previous, is_cut = damping.pending, damping.is_cut
+    if is_cut and small and is_measured:
+        previous, is_cut = {}, False
     if not (small and is_measured):
         # A scale-up stays in force while its nodes start, until its groups need no more subtasks.
         small = [
@@ -81,12 +87,14 @@ def damp_sizes(
             for name, count in current.items()
             if count < min(damping.pending.get(name, 0), groups[name].parallelism)
         ]
+        if small and is_measured and _is_negligible(size, damping.pending, current):
+            small = []
     target, pending, saving_s, is_urgent = current, {}, damping.saving_s, False
     if not (small or is_measured):
         reason = "The cost per record is being measured."
     elif small:
-        pending = _plan_scale_up(size, damping.pending, current, blocked, is_measured) | unsampled
-        pending = _retain_pending(size, damping.pending, pending)
+        pending = _plan_scale_up(size, previous, current, blocked, is_measured) | unsampled
+        pending = _retain_pending(size, previous, pending)
         # While backpressure fills an edge's buffers, the edge seems to carry only a part of its input.
         min_measured_s = config.timing.smoothing_s * config.environment.has_partial_edges
         reduced = _shrink_oversized_groups(size, current) if is_measured else {}
@@ -96,14 +104,14 @@ def damp_sizes(
         reason = _describe_scale_up(small[0], groups[small[0]], current[small[0]])
         is_urgent = size.is_catching_up or any(_is_urgent(groups[name], current[name]) for name in small)
     else:
-        reduced = {
-            name: count if blocked[name] < 0 else min(count, groups[name].parallelism)
-            for name, count in current.items()
-        }
-        reduced = _apply_whole_job_policy(config, size, reduced)
+        needed = {name: min(count, groups[name].parallelism) for name, count in current.items()}
+        reduced = {name: count if blocked[name] < 0 else needed[name] for name, count in current.items()}
+        needed, reduced = (_apply_whole_job_policy(config, size, each) for each in (needed, reduced))
         saving_fraction = _compute_saving_fraction(size, current, reduced)
         step_s = min(max(now_s - damping.time_s, 0.0), config.timing.smoothing_s)
-        saving_s = max(saving_s + saving_fraction * step_s / (1 + damping.undone_count) ** UNDONE_COST_EXPONENT, 0.0)
+        # Subtasks that may not be removed yet cost as much as the others.
+        added_s = _compute_saving_fraction(size, current, needed) * step_s
+        saving_s = max(saving_s + added_s / (1 + damping.undone_count) ** UNDONE_COST_EXPONENT, 0.0)
         if all(groups[name].parallelism >= count for name, count in current.items()):
             is_lag_persistent = estimate.get_lag_s() > config.slack_s and not size.is_catching_up
             reason = (
@@ -117,7 +125,14 @@ def damp_sizes(
             target, reason = reduced, "The saving outweighs the cost of a rescale."
     proposal = _complete_proposal(config, size, Proposal(target, reason, is_urgent=is_urgent), current)
     decay = math.exp(-max(now_s - damping.time_s, 0.0) / config.timing.memory_s)
-    return proposal, Damping(damping.changes, pending, now_s, saving_s, decay * damping.undone_count, damping.backlogs)
+    undone_count, is_cut = decay * damping.undone_count, is_cut and bool(pending)
+    return proposal, Damping(damping.changes, pending, now_s, saving_s, undone_count, damping.backlogs, is_cut)
+
+
+def _is_negligible(size: JobSize, pending: Parallelism, current: Parallelism) -> bool:
+    """Return whether pending adds little to a job that has too many subtasks. It would only delay the scale-down."""
+    needed_count, count = sum([group.parallelism for group in size.groups.values()]), sum(current.values())
+    return needed_count < count and sum(pending.values()) < MIN_GROWTH_RATIO * count
 
 
 def _has_few_records(config: JobConfig, estimate: Estimate, group: str) -> bool:
@@ -166,7 +181,8 @@ def _track_changes(
     # The part of a scale-up that fitted the ready nodes leaves the rest in force.
     is_partial = size.is_catching_up and any(current.get(name, 0) < count for name, count in damping.pending.items())
     pending = damping.pending if is_partial else {}
-    return Damping(damping.changes | changes, pending, now_s, 0.0, damping.undone_count + is_undone, damping.backlogs)
+    changes, undone_total = damping.changes | changes, damping.undone_count + is_undone
+    return replace(damping, changes=changes, pending=pending, time_s=now_s, saving_s=0.0, undone_count=undone_total)
 
 
 def _is_urgent(group: GroupSize, parallelism: int) -> bool:

@@ -63,7 +63,7 @@ class ManagedJob:
         self._update_limits()
         self.is_measured = False
         self._measured_slots: dict[str, float] = {}  # of the forward groups whose held reservation is higher
-        self.moved_at_s = -math.inf
+        self.moved_at_s = self.grown_at_s = -math.inf  # of its last move, and of the last that was not optional
         self.pending_since_s = math.inf  # since when its moves have been waiting for nodes
         self.later_steps: list[WeightedPlacement] = []  # of a move in steps that has begun
         self._resumed_generation = 0  # the latest whose empty subtasks a step was to fill
@@ -246,6 +246,7 @@ class ManagedJob:
                 self._held_until_s = now_s
             is_scale_down = action.cause == "policy" and self.is_scaling_down
             self.is_move_optional = is_scale_down or action.cause == "consolidation"
+            self.grown_at_s = self.grown_at_s if self.is_move_optional else now_s
             is_saturated = self.min_peak_load > self.saturation_limit
             self._may_delay_scale_up = (self.is_move_optional or action.cause == "overload") and not is_saturated
         else:

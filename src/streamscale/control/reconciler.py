@@ -19,7 +19,7 @@ from streamscale.scheduler.steps import MAX_STEP_S, divide_long_steps, plan_step
 LIFETIME_RANGE_S = (30.0, 1800.0)
 # A scale-up by this factor is applied even if it exceeds Move.max_duration_s: the job needs the nodes that are ready.
 MIN_LARGE_GROWTH = 1.1
-_MAX_UNDIVIDED_SCALE_UP_S = 90.0
+_MAX_UNDIVIDED_SCALE_UP_S = 180.0
 
 
 def reconcile_moves(
@@ -90,11 +90,16 @@ def _add_best_placement(cycle: Cycle, move: Move, horizon_s: float, may_wait: bo
 
     unchanged = evaluate_placement(ledger, current, move.demand, job.saturation_limit)
     current_price = price_second(unchanged)
-    lifetime_s = min(max(min(horizon_s, cycle.now_s - job.moved_at_s), LIFETIME_RANGE_S[0]), LIFETIME_RANGE_S[1])
+    # A node that a scale-down releases stays released through the following ones.
+    since_s = job.grown_at_s if move.cause == "policy" and job.is_scaling_down else job.moved_at_s
+    lifetime_s = min(max(min(horizon_s, cycle.now_s - since_s), LIFETIME_RANGE_S[0]), LIFETIME_RANGE_S[1])
+
+    # The load goes on rising during a scale-up, and leaves the running workers no time to load state.
+    peak_objective = objective._replace(is_late=objective.is_late or _is_large_state_growth(move))
 
     def price_candidate(candidate: Candidate) -> float:
         """The current placement stays until the move has ended."""
-        duration_s = objective.estimate_move_s(current, candidate.weighted)
+        duration_s = peak_objective.estimate_move_s(current, candidate.weighted)
         price = price_second(candidate._replace(peak_load=candidate.peak_load + 2 * _get_noise_margin(move)))
         request_count = sum(ledger.nodes[key].is_hypothetical for key in candidate.weighted.layout.node_ids)
         move_price = objective.price_move(duration_s) + request_count * cycle.node_request_cost
@@ -140,12 +145,11 @@ def _is_filled_by_loans(cycle: Cycle, move: Move, objective: Objective, target: 
 
     It can if a small move uses nearly every node that the cluster may have, since no large one could follow.
     """
-    added_counts = {name: move.demand[name].parallelism - count for name, count in move.job.parallelism.items()}
-    is_large = sum(added_counts.values()) >= (MIN_LARGE_GROWTH - 1) * sum(move.job.parallelism.values())
+    subtask_count = sum([group.parallelism for group in move.demand.values()])
+    is_large = subtask_count >= MIN_LARGE_GROWTH * sum(move.job.parallelism.values())
     return (
         (is_large or move.max_duration_s == math.inf)
-        and min(added_counts.values()) >= 0
-        and any(count and move.demand[name].subtask_bytes >= MIN_INTERIM_BYTES for name, count in added_counts.items())
+        and _is_large_state_growth(move)
         and (
             (not is_large and len(target.layout.node_ids) * MIN_LARGE_GROWTH > cycle.settings.max_nodes)
             or objective._replace(is_late=False).estimate_move_s(move.job.current, target) < _MAX_UNDIVIDED_SCALE_UP_S
@@ -156,6 +160,21 @@ def _is_filled_by_loans(cycle: Cycle, move: Move, objective: Objective, target: 
 def _get_noise_margin(move: Move) -> float:
     """Workers that a migration leaves exactly full would soon be overloaded again."""
     return (move.job.overload_limit - 1) / 2 if move.cause == "overload" else 0.0
+
+
+def _is_large_state_growth(move: Move) -> bool:
+    """Return whether move is a scale-up whose added subtasks would borrow their state while it loads."""
+    added_counts = {name: move.demand[name].parallelism - count for name, count in move.job.parallelism.items()}
+    return min(added_counts.values()) >= 0 and any(
+        count and move.demand[name].subtask_bytes >= MIN_INTERIM_BYTES for name, count in added_counts.items()
+    )
+
+
+def _get_shifted_load(cycle: Cycle, move: Move) -> float:
+    """Planning speeds of fluctuating nodes are too imprecise to relocate subtasks for half the saturation margin."""
+    job = move.job
+    is_shifted = not (job.fits_one_slot or cycle.ledger.fluctuating_node_ids.isdisjoint(job.current.layout.node_ids))
+    return (job.saturation_limit - 1) / 2 if move.cause == "policy" and is_shifted else 0.0
 
 
 def _build_options(cycle: Cycle, move: Move, may_wait: bool) -> SearchOptions:
@@ -178,4 +197,6 @@ def _build_options(cycle: Cycle, move: Move, may_wait: bool) -> SearchOptions:
         min_slots,
         keeps_nodes=move.cause == "overload",
         large_key_group_bytes=job.view.large_key_group_bytes if move.cause == "start" else {},
+        shifted_load=_get_shifted_load(cycle, move),
+        prefers_idle_workers=_is_large_state_growth(move),
     )

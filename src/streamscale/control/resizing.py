@@ -8,12 +8,14 @@ from weakref import WeakKeyDictionary
 
 import msgspec
 
+from streamscale.autoscaler.damp import MIN_GROWTH_RATIO
 from streamscale.autoscaler.decision import Decision, RefusalReason
 from streamscale.autoscaler.settings import get_group_bounds
+from streamscale.autoscaler.timing import MIN_MEASURED_S
 from streamscale.control.cycle import Cycle, Move, PlacedMove, is_waiting_better
 from streamscale.control.horizons import MAX_RETRY_INTERVAL_S
 from streamscale.control.job import ManagedJob
-from streamscale.control.partial_moves import is_worth_moving
+from streamscale.control.partial_moves import has_costly_moves, is_worth_moving
 from streamscale.control.reconciler import MIN_LARGE_GROWTH, has_placement, reconcile_moves
 from streamscale.graph.fitting import iterate_bottleneck_first
 from streamscale.scheduler.demand import GroupDemand, WeightedPlacement, get_total_slots
@@ -89,8 +91,7 @@ class Resizer:
         is_backing_off = move.cause == "policy" and cycle.now_s < retry_at_s
         if is_backing_off and not cycle.has_empty_node:
             return refusal
-        is_cut = move.cause == "policy" and job.decision is not None and job.decision.refusal == "cluster_capacity"
-        if is_cut and not move.rebalance_groups and not is_worth_moving(job, move.demand, cycle.now_s):
+        if _is_cut(cycle, move) and not move.rebalance_groups and not is_worth_moving(job, move.demand, cycle.now_s):
             return "cluster_capacity"
         if cycle.postpone_resize(job):
             cycle.postponed_resizes.add(job.view.name)
@@ -119,6 +120,16 @@ class Resizer:
             rebalance = Move(job, "policy", reason, job.demand, rebalance_groups=move.rebalance_groups)
             cycle.add_move(PlacedMove(rebalance, [job.current]))
             self._rebalanced[job] = job.current
+
+
+def _is_cut(cycle: Cycle, move: Move) -> bool:
+    """Return whether move is the part of a scale-up that max_nodes allows, or a long one that cannot add much."""
+    job, decision = move.job, move.job.decision
+    if move.cause != "policy" or decision is None:
+        return False
+    max_slots = cycle.settings.max_nodes * cycle.settings.node_capacity.slot_count
+    is_nearly_full = sum(job.parallelism.values()) * MIN_GROWTH_RATIO > max_slots and has_costly_moves(job)
+    return decision.refusal == "cluster_capacity" or (is_nearly_full and not job.is_scaling_down)
 
 
 def _must_keep_size(cycle: Cycle, job: ManagedJob) -> bool:
@@ -179,6 +190,10 @@ def _delays_larger_move(cycle: Cycle, job: ManagedJob) -> bool:
     held_slots, slots = get_total_slots(job.demand), get_total_slots(move.demand)
     if _is_large_growth(move):
         return False
+    # Its gain rests on small differences between the groups' costs. Those of deep stages start far too high.
+    is_cold = cycle.now_s - job.autoscaler.first_measured_at_s < 2 * MIN_MEASURED_S
+    if is_cold or (has_costly_moves(job) and slots < held_slots + 1):
+        return True
     if len(steps) > 1 and not job.autoscaler.is_late():
         return True  # Until its last step, a busy worker runs an added subtask beside its own, and would saturate.
     objective = job.build_objective(move.demand, cycle.ledger.speeds)

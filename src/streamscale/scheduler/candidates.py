@@ -54,6 +54,9 @@ class SearchOptions(msgspec.Struct, frozen=True):
     min_slots: float = 0.0  # the capacity that the job should have even if it reserves less
     keeps_nodes: bool = False  # True if an overloaded job may stay on its nodes, but must not give any up
     large_key_group_bytes: Mapping[str, Sequence[int]] = {}  # see place_job
+    # Shifts remove this much of a load above 1. No subtask moves for it, and a candidate's loads omit it.
+    shifted_load: float = 0.0
+    prefers_idle_workers: bool = False  # adds a candidate in which only idle workers load state
 
 
 class Candidate(NamedTuple):
@@ -143,6 +146,8 @@ class _Search:
                 added_count = 2 ** max(0, trial - 2) if added_slots and not is_stuck else 0
             if not 0 < added_count <= 2 * self._subtask_count:
                 break
+        if last and options.prefers_idle_workers and self._loads_running_worker(last.weighted):
+            yield from self._add_idle_workers(nodes, others)
         if last and len(nodes) * LOAD_TOLERANCE < 1 and self._loads_running_worker(last.weighted):
             # The idle workers of one more node load state sooner than running ones.
             yield from self._level_on_nodes(self._extend_nodes(nodes, others, 0.0, 1), tried)
@@ -163,6 +168,22 @@ class _Search:
             if node.occupied_slots and is_overloaded and each.final_slots > held_slots + LOAD_TOLERANCE:
                 return True
         return False
+
+    def _add_idle_workers(self, nodes: list[LedgerNode], others: Iterator[LedgerNode]) -> Iterator[Candidate]:
+        """Yield the placement in which all subtasks stay, and each added one has a worker of its own."""
+        placement = self._current.placement
+        added_count = sum(max(0, each.parallelism - len(set(placement[name]))) for name, each in self._demand.items())
+        missing_count = len(self._current.layout.worker_indexes) + added_count
+        selected: dict[LedgerNode, None] = {}
+        for node in itertools.chain(self._own_nodes, nodes, others):
+            is_own = node.node_id in self._resident
+            if node not in selected and (is_own or missing_count > 0):
+                selected[node] = None
+                missing_count -= min(node.capacity.slot_count, math.ceil(node.available_slots))
+            if missing_count <= 0 and not is_own:
+                break
+        if missing_count <= 0:
+            yield from self._level_on_nodes(list(selected), [], spares_running_workers=True)
 
     def _spread_placement(self, packed: WeightedPlacement) -> Candidate:
         """Best fit puts the last subtasks of a group on one node, so a wide job is levelled over as many slots."""
@@ -296,7 +317,9 @@ class _Search:
             sum((len(slots) - len(set(slots))) * self._demand[name].subtask_slots for name, slots in placement.items()),
         )
 
-    def _level_on_nodes(self, nodes: list[LedgerNode], tried: list[list[LedgerNode]]) -> Iterator[Candidate]:
+    def _level_on_nodes(
+        self, nodes: list[LedgerNode], tried: list[list[LedgerNode]], spares_running_workers: bool = False
+    ) -> Iterator[Candidate]:
         """Yield the result, unless nodes are in tried or insufficient. Add nodes to tried."""
         options, capacity = self._options, self._sum_capacity(nodes)
         if nodes in tried:
@@ -314,13 +337,17 @@ class _Search:
             limit = min(limit, self._total_slots / options.min_slots + 2 * LOAD_TOLERANCE)
         # Subtasks move to give an added node its part, but otherwise only off an overloaded worker.
         move_limit = max_limit if all(node.node_id in self._resident for node in nodes) else limit
+        move_limit = 1 + options.shifted_load if options.shifted_load else move_limit
         resources = {node.node_id: self._get_free_resources(node) for node in nodes}
         levelling = LevellingOptions(limit, options.evicted_slots, move_limit=move_limit, is_urgent=options.is_urgent)
+        levelling = msgspec.structs.replace(levelling, spares_running_workers=spares_running_workers)
         if len(tried) > 1:  # the first candidate moves little state, and the others bring full relief
             levelling = msgspec.structs.replace(levelling, max_load=1 + LOAD_TOLERANCE)
         result = level_job(self._current, self._demand, resources, levelling)
         if result and self._holds_large_key_groups(result.weighted.placement):
-            yield evaluate_placement(self._ledger, result.weighted, self._get_target_demand(result.weighted.placement))
+            each = evaluate_placement(self._ledger, result.weighted, self._get_target_demand(result.weighted.placement))
+            peak_load = max(each.peak_load - options.shifted_load, min(each.peak_load, 1.0))
+            yield each._replace(peak_load=peak_load, crowded_load=min(each.crowded_load, peak_load))
 
     def _holds_large_key_groups(self, placement: Placement) -> bool:
         """Return whether they fit if each, largest first, goes to the emptiest disk of its forward group."""

@@ -39,6 +39,7 @@ class LevellingOptions(msgspec.Struct, frozen=True):
     move_limit: float = 0.0  # up to this load, workers above limit only get smaller shares, and no subtask moves
     max_load: float = 1 + _MOVED_STATE_PENALTY / 2  # above it, subtasks move however much state they have
     is_urgent: bool = False  # the running workers are too busy to load state only so that groups are spread
+    spares_running_workers: bool = False  # they get no subtask and no larger share
 
 
 class LevellingResult(NamedTuple):
@@ -86,6 +87,7 @@ class _Leveller:
     ) -> None:
         self._current, self._demand, self._options = current, demand, options
         self._model = model = JobModel(current, demand, nodes, options.lost_slots)
+        model.is_accepting &= ~(model.is_running & options.spares_running_workers)
         self._mean_bytes = max(model.group_bytes.sum() / len(model.slots), SMALL_STATE_BYTES)
         self._limits = np.maximum(options.limit, self._compute_tolerated_loads())  # by worker
 
