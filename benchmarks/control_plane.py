@@ -51,7 +51,7 @@ from tests.support.reported_jobs import send_request
 JOBS_PER_PROCESS = 500
 TARGET_UTILIZATION = 0.7
 STARTUP_TIMEOUT_S = 600
-CLIENT_COUNT = 8
+CLIENT_COUNT = 16  # as in `streamscale apply`
 READER_COUNT = 8
 LOST_JOB_COUNT = 40
 ADDED_JOB_FRACTION = 0.1

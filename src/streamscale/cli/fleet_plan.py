@@ -22,7 +22,7 @@ from streamscale.submission.program import read_program
 from streamscale.submission.requirements import LOCK_FILE_NAME, get_lock, install_for_client, read_lock_file
 from streamscale.team_names import get_team_name
 
-_CONCURRENT_REQUEST_COUNT = 8
+_CONCURRENT_REQUEST_COUNT = 16
 _PARTIAL_OUTCOME = "the listed changes were made, but the cluster refused these"
 
 

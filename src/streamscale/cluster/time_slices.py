@@ -5,7 +5,8 @@ import time
 from collections.abc import AsyncIterator, Iterable
 from typing import TypeVar
 
-TIME_SLICE_S = 0.01
+# A submission takes about 16 iterations of the event loop, and each runs one slice of every long loop.
+TIME_SLICE_S = 0.002
 # Paced items come in batches of this duration. One at a time, each would start with cold processor caches.
 BATCH_INTERVAL_S = 0.2
 

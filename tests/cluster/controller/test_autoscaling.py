@@ -67,6 +67,15 @@ async def test_request_that_does_not_fit_the_job_record_is_an_error_of_that_job_
     assert (leader.job.request, leader.job.is_writing_request, leader.driver.error_count) == (None, False, 1)
 
 
+def test_job_is_listed_while_its_last_evaluation_found_holds(leader):
+    leader.receive_summary()
+    leader.driver.evaluate_job(leader.job, time.time())
+    for holds, expected_names in (([Mock()], ["job"]), ([], [])):
+        leader.driver.loop.jobs["job"].autoscaler.list_holds = Mock(return_value=holds)
+        leader.driver.evaluate_job(leader.job, time.time())
+        assert leader.driver.list_jobs_with_holds() == expected_names
+
+
 @pytest.mark.parametrize("clock_offset_s", [-60, 0, 60])
 @pytest.mark.parametrize(("age_s", "expected_deferral"), [(0, None), (30, "stale_metrics")])
 def test_age_of_metrics_does_not_depend_on_the_coordinators_clock(leader, clock_offset_s, age_s, expected_deferral):

@@ -64,6 +64,7 @@ class AutoscalingDriver:
         self._errors: dict[str, str] = {}
         self._job_node_ids: dict[str, set[str]] = {}
         self._jobs_with_new_bounds: set[str] = set()
+        self._jobs_with_holds: set[str] = set()  # as of their last evaluations
 
     def build_status(self, job: TrackedJob, now_s: float) -> JobStatus:
         managed, error = self.loop.jobs.get(job.name), self._nodes.provisioning_error
@@ -82,6 +83,7 @@ class AutoscalingDriver:
     def remove_job(self, name: str) -> None:
         self.loop.remove_job(name)
         self._job_node_ids.pop(name, None)
+        self._jobs_with_holds.discard(name)
 
     def get_headroom(self, name: str) -> Headroom | None:
         return self.loop.jobs[name].autoscaler.get_headroom() if name in self.loop.jobs else None
@@ -99,6 +101,10 @@ class AutoscalingDriver:
         """Return what is held for the job's incidents, by the job itself and in the spare pool."""
         reserved = self.loop.jobs[name].autoscaler.list_holds(name) if name in self.loop.jobs else []
         return reserved + [hold for hold in self.loop.spare_status.holds if hold.job == name]
+
+    def list_jobs_with_holds(self) -> list[str]:
+        names = self._jobs_with_holds.union(hold.job for hold in self.loop.spare_status.holds)
+        return sorted(name for name in names if name in self.loop.jobs)
 
     def export_learned_state(self, name: str) -> None:
         """Copy what the control loop has learned about the job to its archive record."""
@@ -127,6 +133,8 @@ class AutoscalingDriver:
             outcome = self.loop.get_outcome(job.name) if job.placement else None
             load_slots = sum([group.load_slots for group in outcome.decision.groups.values()]) if outcome else None
             status, managed = self.build_status(job, now_s), self.loop.jobs.get(job.name)
+            has_holds = managed and managed.autoscaler.list_holds(job.name)
+            (self._jobs_with_holds.add if has_holds else self._jobs_with_holds.discard)(job.name)
             if managed and job.summary and status.is_over_target:
                 freshness_s = (job.summary.freshness_s or 0.0) - job.summary.hold_delay_s
                 managed.autoscaler.observe_freshness(job.summary_time_s, freshness_s)

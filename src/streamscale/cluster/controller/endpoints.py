@@ -107,7 +107,7 @@ async def get_cluster_status(leader: Leader, caller: Caller = CLUSTER_CALLER) ->
         spare_reason=spares.reason,
         holds=[
             hold
-            for name in filter(caller.can_see, list(leader.driver.loop.jobs))
+            for name in filter(caller.can_see, leader.driver.list_jobs_with_holds())
             for hold in leader.driver.list_holds(name)
         ],
         machine_saving=basis.saving,
