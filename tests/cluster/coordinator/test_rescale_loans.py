@@ -78,6 +78,15 @@ def test_empty_subtask_borrows_ahead_of_its_download_and_keeps_its_loans():
     assert rescale.plan_final_holders()["count"].tolist() == loans.next_owners.tolist()
 
 
+@pytest.mark.parametrize(("node_id", "expected_bytes"), [("node-2", 800e6), ("node-1", 400e6)])
+def test_empty_subtasks_of_a_node_borrow_as_far_ahead_as_its_link_serves_their_reads(node_id, expected_bytes):
+    slots = (*SLOTS[:2], Slot(node_id, 1))
+    loans, rescale = start_rescale(build_assignment([0, 0, 0], slots), build_assignment([0, 1, 2], slots))
+    state_bytes = loans.state_bytes.sum()
+    assert rescale.limit_borrowers("count", np.zeros(3), state_bytes / 10)[2] == pytest.approx(expected_bytes)
+    assert rescale.limit_borrowers("count", np.zeros(3), state_bytes * 10)[2] == 2 * KEY_GROUP_BYTES
+
+
 def plan_fill(loans, added_cost=2.1, is_measured=True, free_bytes=math.inf):
     """Return the loans to the third worker. A cost is a worker's load if it had all records."""
     costs = np.array([1.3, 1.3, added_cost])

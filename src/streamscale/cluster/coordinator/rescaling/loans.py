@@ -6,7 +6,7 @@ Any other worker returns what it must prefetch, since a store has one copy of a 
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Container, Mapping
 
 import numpy as np
@@ -15,12 +15,15 @@ from streamscale.cluster.coordinator.shifting.balance import GroupLoans
 from streamscale.cluster.coordinator.shifting.costs import Floats
 from streamscale.graph.assignment import Assignment, KeyGroupMask, Slot
 from streamscale.graph.shifts import Holders, Shift, describe_moves, index_workers, map_owning_workers
+from streamscale.graph.transfer import DEFAULT_LINK_BYTES_PER_S
 from streamscale.protocol.worker import LoanDownloads
 
 # A return is in the memory of both workers at once. No worker sends or receives more state than this in one shift.
 MAX_RETURN_BYTES = 64 << 20
-# Of a new subtask's state: what it may borrow ahead of its download. Its records read those values on demand.
-_UNCOPIED_FRACTION, _MIN_UNCOPIED_BYTES = 0.25, 64 << 20
+# A new subtask borrows ahead of its download, and its records read those values on demand. A node's reads may have this
+# rate. A subtask may always be this much ahead, as a fraction of its state and in bytes.
+_MAX_DEMAND_BYTES_PER_S = 0.8 * DEFAULT_LINK_BYTES_PER_S
+_MIN_UNCOPIED_FRACTION, _MIN_UNCOPIED_BYTES = 0.25, 64 << 20
 # A download with this much left ends while the rescale waits for the commit of the loans. It counts as complete.
 MAX_REMAINING_BYTES = 16 << 20
 # The prefetch takes over after this long without a further loan, or without progress of a download.
@@ -63,6 +66,10 @@ class RescaleLoans:
         self._unfinished = {
             (group, worker) for group, each in self._loans.items() for worker in np.flatnonzero(each.is_empty).tolist()
         }
+        slots = {group: list(workers) for group, workers in self._workers.items()}
+        node_ids = {(group, worker): slots[group][worker].node_id for group, worker in self._unfinished}
+        node_counts = Counter(node_ids.values())
+        self._demand_rates = {key: _MAX_DEMAND_BYTES_PER_S / node_counts[each] for key, each in node_ids.items()}
         self._kept = {group: np.zeros(len(each.owners), bool) for group, each in self._loans.items()}
         self._is_leaving = {}  # by group and worker
         self._unsettled_groups = set(self._loans)  # those that may have a loan which must return
@@ -114,14 +121,19 @@ class RescaleLoans:
                 if download.is_complete() and self._loans[group].is_filled[worker]:
                     self._unfinished.discard((group, worker))
 
-    def limit_borrowers(self, group: str, free_bytes: Floats) -> Floats:
-        """Return, by worker, how much more state it may borrow. An empty one has a reservation for its loans."""
+    def limit_borrowers(self, group: str, free_bytes: Floats, read_rate: float = math.inf) -> Floats:
+        """Return, by worker, how much more state it may borrow. An empty one has a reservation for its loans.
+
+        read_rate is the bytes of values per second that all of the group's workers read.
+        """
         if (loans := self._loans.get(group)) is None:
             return free_bytes
         free_bytes = np.where(self._is_leaving[group], 0.0, free_bytes)
+        read_interval_s = loans.state_bytes.sum() / max(1.0, read_rate)  # the mean, of one byte
         for worker in np.flatnonzero(loans.is_empty).tolist() if loans.is_filling else ():
             sizes = loans.state_bytes[loans.next_owners == worker]
-            max_bytes = max(_MIN_UNCOPIED_BYTES, _UNCOPIED_FRACTION * sizes.sum(), sizes.max(initial=0))
+            max_bytes = max(_MIN_UNCOPIED_BYTES, _MIN_UNCOPIED_FRACTION * sizes.sum(), sizes.max(initial=0))
+            max_bytes = max(max_bytes, self._demand_rates[group, worker] * read_interval_s)
             max_bytes = max_bytes if (group, worker) in self._unfinished else MAX_REMAINING_BYTES
             free_bytes[worker] = max_bytes - self._downloads[group, worker].count_bytes()
         return free_bytes

@@ -304,7 +304,9 @@ class ShiftPlanner:
             worker_limits, slots = WorkerLimits(*limits), costs.member_slots[members]
             worker_limits.download_nodes = np.where(can_download[nodes := costs.slot_nodes[slots]], nodes, -1)
             if self.rescale:
-                worker_limits.free_bytes = self.rescale.limit_borrowers(group, worker_limits.free_bytes)
+                worker_limits.free_bytes = self.rescale.limit_borrowers(
+                    group, worker_limits.free_bytes, group_costs.read_rate
+                )
             previous_rates = worker_limits.serving_rates.copy()
             balancer = GroupBalancer(loans, group_costs, worker_limits, self._updated_at_s)
             holders = balancer.plan_holders()
