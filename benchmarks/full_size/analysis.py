@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
-from benchmarks.full_size.critical_path import CAUSES, CriticalPath
+from benchmarks.full_size.critical_path import CAUSES, CriticalPath, count_workers_with_several_groups
 from benchmarks.full_size.host_sampling import CPU_MODES, PROCESS_ROLES
 from benchmarks.full_size.trace_archive import read_tables
 
@@ -172,6 +172,10 @@ class RunAnalysis:
 
     def _print_critical_path(self, from_s, to_s):
         if not {"epoch", "admission", "completion"} <= self._tables.keys():
+            return
+        tasks = self._select_rows("task", from_s, to_s)
+        if worker_count := count_workers_with_several_groups(tasks, self._operators.values()):
+            print(f"\nNo critical path: {worker_count} workers host several forward groups during this period.")
             return
         times_s = CriticalPath(self._tables).attribute_time(self._origin_s + from_s, self._origin_s + to_s)
         total_s = sum(times_s.values()) or 1.0

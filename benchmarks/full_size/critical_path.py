@@ -1,6 +1,6 @@
 """Follows the chain of waits backwards through a traced run, and says what each second of it was spent on.
 
-Under a backlog that chain limits the throughput. It assumes one forward group per worker, and synchronized clocks.
+Under a backlog that chain limits the throughput. It needs one forward group per worker, and synchronized clocks.
 """
 
 from collections import Counter, defaultdict
@@ -20,6 +20,15 @@ CAUSES = (
 )
 # An epoch that starts this soon after another's completion had waited for it.
 _ADMISSION_DELAY_S = 0.01
+
+
+def count_workers_with_several_groups(tasks, operators):
+    """The trace has one event per worker and epoch, so the path cannot be followed through such a worker."""
+    groups, worker_groups = {row["index"]: row.group for row in operators}, defaultdict(set)
+    columns = (tasks[name].tolist() for name in ("node", "process", "attempt", "epoch", "operator"))
+    for *key, operator in zip(*columns, strict=True):
+        worker_groups[tuple(key)].add(groups[operator])
+    return len({key[:2] for key, each in worker_groups.items() if len(each) > 1})
 
 
 class CriticalPath:

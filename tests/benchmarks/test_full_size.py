@@ -7,10 +7,12 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
+import numpy as np
 import psutil
 import pytest
 
 from benchmarks.full_size.__main__ import build_parser
+from benchmarks.full_size.critical_path import count_workers_with_several_groups
 from benchmarks.full_size.trace_archive import pack_trace, read_tables
 from benchmarks.full_size.tracing import append_events
 from streamscale.cluster.server_process import allocate_port
@@ -122,3 +124,11 @@ def test_hosts_keep_the_tasks_of_the_same_checkpoints(tmp_path):
     assert tasks.epoch[tasks.node == "a"].tolist() == tasks.epoch[tasks.node == "b"].tolist()
     assert 20 < len(tasks) < 100
     assert tasks.time_s == pytest.approx(1.8e9 + tasks.epoch / 8, abs=0.001)
+
+
+def test_only_groups_of_one_epoch_count_as_sharing_a_worker():
+    operators = np.rec.fromrecords([(0, "a"), (1, "a"), (2, "b")], names="index,group")
+    one_group = [("x", 1, 0, 5, 0), ("x", 1, 0, 5, 1), ("y", 1, 0, 5, 2), ("x", 1, 0, 6, 2)]
+    for rows, expected_count in ((one_group, 0), ([*one_group, ("y", 1, 0, 5, 1)], 1)):
+        tasks = np.rec.fromrecords(rows, names="node,process,attempt,epoch,operator")
+        assert count_workers_with_several_groups(tasks, operators) == expected_count
