@@ -93,4 +93,6 @@ def produce_events(
         sleep_start_s = time.perf_counter()
         time.sleep(0.002)
         overshoots_s.append(time.perf_counter() - sleep_start_s - 0.002)
+    # Otherwise the catalog would hold the final watermark at its last revision, up to 30 s before the other topics end.
+    append_revision(0, revision + 1, time.time())
     return record_counts, statistics.fmean(overshoots_s)
