@@ -65,7 +65,8 @@ def test_batch_without_an_encoding_leaves_the_part_unchanged():
     builder.add_batch(ORDERS)
     with pytest.raises(TypeError):
         builder.add_batch(Batch.from_records(range(3000), 0, [1] * 2999 + [object()]))
-    assert builder.build_part() == (1, encode_batch(ORDERS), b"")
+    builder.add_batch(ORDERS.repeat(3000))
+    assert decode_batch(builder.build_part().content).to_records() == ORDERS.to_records() * 3001
 
 
 def test_stored_batches_of_any_length_are_joined():

@@ -75,7 +75,9 @@ class OutputPartBuilder:
         """Raise TypeError, and add nothing, if a record has no encoding."""
         decoded_bytes = self.decoded_bytes + estimate_batch_bytes(batch)
         if self._split_batches or (decoded_bytes >= MIN_SPLIT_BYTES and self._has_reader()):
-            self._split_batches += map(_split_batch, [*map(decode_stored_batch, self._whole_batches), batch])
+            self._split_batches += [
+                _split_batch(each) for each in (*map(decode_stored_batch, self._whole_batches), batch)
+            ]
             self._whole_batches = []
         else:
             self._whole_batches.append(build_stored_batch(batch))
