@@ -84,8 +84,10 @@ class ValueCodec:
         prefix, decode, decode_value = self._prefix, self._decode, self.decode_value
         with suppress(msgspec.DecodeError):
             if prefix:
-                start = len(prefix)
-                return [decode(each[start:]) if each[:start] == prefix else decode_value(each) for each in contents]
+                return [
+                    decode(body) if (body := each.removeprefix(prefix)) != each else decode_value(each)
+                    for each in contents
+                ]
             if self.scalar_type is not float:
                 return [decode(each) if each else None for each in contents]
         return list(map(self.decode_value, contents))
@@ -132,7 +134,7 @@ class ValueCodec:
             bodies = list(map(self._encode, values))
         except OverflowError as error:
             raise TypeError("a key's state has an int of more than 64 bits") from error
-        contents = list(map(self._prefix.__add__, bodies)) if self._prefix else bodies
+        contents = [prefix + body for body in bodies] if (prefix := self._prefix) else bodies
         if self._check_types(values) or are_identical(values, decoded := self._decode_typed(bodies)):
             return contents
         return [
