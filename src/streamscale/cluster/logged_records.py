@@ -79,16 +79,21 @@ def load_logged_job(store: ObjectStore, record: JobRecord) -> LoggedJob:
     return LoggedJob(job, {*operators, *job.offsets, *job.output_counts})
 
 
-def recover_record(store: ObjectStore, new_record: JobRecord, search: ShardSearch | None = None) -> JobRecord:
-    """Return the record that a submission continues if the metadata store has none of its name.
-
-    If new_record has no shard, it is only a name to look up, and its graph is not checked.
-    """
-    shards = (search or ShardSearch(store)).list_candidate_shards(new_record.name)
+def search_logs(store: ObjectStore, new_record: JobRecord, search: ShardSearch) -> dict[str, CommittedJob]:
+    """Return, by shard, the state of each logged job with the name of new_record."""
+    shards = search.list_candidate_shards(new_record.name)
     if damage := next(iter(find_damaged_shards(store, shards).values()), None):
         raise InvalidInputError(f"cannot read the state of job {new_record.name!r}: {damage}; {REPAIR_HINT}")
     jobs = {shard: load_logged_job(store, replace(new_record, shard=shard)).committed for shard in shards}
-    jobs = {shard: job for shard, job in jobs.items() if job.attempt or job.definition}
+    return {shard: job for shard, job in jobs.items() if job.attempt or job.definition}
+
+
+def recover_record(store: ObjectStore, new_record: JobRecord, jobs: dict[str, CommittedJob] | None = None) -> JobRecord:
+    """Return the record that a submission continues if the metadata store has none of its name.
+
+    jobs is a result of search_logs. If new_record has no shard, it is only a name, and its graph is not checked.
+    """
+    jobs = search_logs(store, new_record, ShardSearch(store)) if jobs is None else jobs
     if not jobs:
         return replace(new_record, job_id=derive_job_id(store, new_record.name)) if new_record.shard else new_record
     shard, job = max(jobs.items(), key=lambda item: item[1].checkpoint_time_s or 0.0)

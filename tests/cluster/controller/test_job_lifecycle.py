@@ -1,5 +1,8 @@
 """What a leader does with outdated and deleted job records. The tests act as the coordinator."""
 
+import asyncio
+import threading
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,7 +10,7 @@ from streamscale.checkpoint.layout import ShardObjects
 from streamscale.checkpoint.manifest import DefinitionChange
 from streamscale.cluster.api import RescaleRequest
 from streamscale.cluster.config import ControllerConfig
-from streamscale.cluster.controller import endpoints
+from streamscale.cluster.controller import endpoints, upgrades
 from streamscale.cluster.controller.job_changes import MAX_VERSION_COUNT
 from streamscale.cluster.controller.leader import start_leader
 from streamscale.cluster.logged_records import build_definition, is_outdated, record_change
@@ -159,3 +162,27 @@ async def test_delayed_deletion_spares_the_same_code_submitted_again(tmp_path, o
         record = await submit_job(leader, code="first")
         object_store.delete([first.program.path])
         assert (await leader.upgrades.read_submission(record, record.version)).require_program().source_code == "first"
+
+
+async def test_repeated_request_joins_the_read_of_a_log_that_outlasts_a_request(tmp_path, object_store, monkeypatch):
+    async with acquire_term(tmp_path) as term, start_leader(CONFIG, term, object_store, None) as leader:
+        logged = record_change(replace(await submit_job(leader), name="lost"))
+        log_record(object_store, logged)
+        may_finish, searched_names, search_logs = threading.Event(), [], upgrades.search_logs
+
+        def search_slowly(store, record, search):
+            searched_names.append(record.name)
+            assert may_finish.wait(60)
+            return search_logs(store, record, search)
+
+        monkeypatch.setattr(upgrades, "search_logs", search_slowly)
+        while not searched_names:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(leader.upgrades.find_record("lost"), 0.05)
+
+        async def read_record(name):
+            asyncio.get_running_loop().call_soon(may_finish.set)  # once the request waits for the log
+
+        monkeypatch.setattr(leader.table, "read_record", read_record)
+        assert (await leader.upgrades.find_record("lost"), searched_names) == (logged, ["lost"])
+        assert (await leader.upgrades.find_record("lost"), searched_names) == (logged, ["lost", "lost"])

@@ -38,7 +38,7 @@ from streamscale.cluster.controller.job_table import JobTable
 from streamscale.cluster.controller.later_input import build_position
 from streamscale.cluster.controller.unpublished_output import find_output_losses
 from streamscale.cluster.decision_history import create_entry
-from streamscale.cluster.logged_records import LoggedJob, is_outdated, load_logged_job, recover_record
+from streamscale.cluster.logged_records import LoggedJob, is_outdated, load_logged_job, recover_record, search_logs
 from streamscale.cluster.node_protocol import UNKNOWN_ATTEMPT
 from streamscale.cluster.records import (
     PROGRAM_PREFIX,
@@ -85,6 +85,7 @@ class Upgrades:
         self._store = store
         self._agents = agents
         self._shard_search = ShardSearch(store)
+        self._log_searches: dict[str, asyncio.Task[dict[str, CommittedJob]]] = {}  # those in progress, by job
         self._get_node_capacity = get_node_capacity
         # By job. A change is checked against one version, and deletes programs that a concurrent one might need.
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -306,7 +307,15 @@ class Upgrades:
             )
 
     async def _recover_record(self, new_record: JobRecord) -> JobRecord:
-        return await asyncio.to_thread(recover_record, self._store, new_record, self._shard_search)
+        """Reading a large log can outlast a request, so a repeated request joins the read.
+
+        The log of a job without a record does not change, so the result is still current.
+        """
+        if (search := self._log_searches.get(name := new_record.name)) is None:
+            search = asyncio.create_task(asyncio.to_thread(search_logs, self._store, new_record, self._shard_search))
+            self._log_searches[name] = search
+            search.add_done_callback(lambda _: self._log_searches.pop(name))
+        return await asyncio.to_thread(recover_record, self._store, new_record, await asyncio.shield(search))
 
     async def _load_job(self, record: JobRecord) -> LoggedJob:
         return await asyncio.to_thread(load_logged_job, self._store, record)
