@@ -25,6 +25,7 @@ class EventTimeTracker:
     def __init__(self, source: Source, source_index: int) -> None:
         self.series_times: dict[int, SeriesTimes] = {}
         self._merged_until_ms: int | None = None  # the merge time at which the related sources were last cut
+        self._reported_times_ms: tuple[int, int | None] = (NO_WATERMARK_MS, None)  # SourceTime.latest_ms and active_ms
         self._source = source
         self._source_index = source_index
         self._delay_ms = round(source.max_delay_s * 1000)
@@ -230,7 +231,19 @@ class EventTimeTracker:
             if self._tombstone_watermark_ms is not None:
                 self._tombstone_watermark_ms = watermark_ms
 
+    def has_unreported_watermark(self, partitions: list[Partition]) -> bool:
+        """Return whether time alone has moved a watermark: it confirms a jump, or passes a record that was ahead."""
+        if self.has_append_times:  # The coordinator predicts those.
+            return False
+        report = self._measure_watermarks(partitions)
+        return (report.latest_ms, report.active_ms) != self._reported_times_ms
+
     def build_report(self, partitions: list[Partition]) -> SourceTime:
+        report = self._measure_watermarks(partitions)
+        self._reported_times_ms = report.latest_ms, report.active_ms
+        return report
+
+    def _measure_watermarks(self, partitions: list[Partition]) -> SourceTime:
         now_ms, has_append_times = self._clock.get_time_ms(), self.has_append_times
         report = SourceTime(self._source.idle_timeout_s, NO_WATERMARK_MS, max_delay_ms=self._delay_ms)
         report.has_append_times, report.merged_until_ms = has_append_times, self._merged_until_ms

@@ -396,7 +396,7 @@ class SourceReader:
             self._early_poll = _EarlyPoll(names, watermark_ms, time.monotonic())
 
     def needs_epoch(self) -> bool:
-        return self._source.needs_epoch()
+        return self._source.needs_epoch() or self._times.has_unreported_watermark(self.partitions)
 
     def get_backlog(self, partition: Partition) -> float:
         """Return the estimated number of unread records."""

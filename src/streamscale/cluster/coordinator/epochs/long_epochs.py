@@ -103,6 +103,8 @@ class LongEpochSchedule:
             return None
         started_at_s, self._poll_started_at_s = self._poll_started_at_s, None
         self._has_polled_input = reply.needs_epoch
+        if reply.needs_epoch:  # It may have found only a later watermark.
+            self._input_at_s = started_at_s
         return None if reply.needs_epoch else started_at_s
 
     def start_epoch(self, now_s: float, is_checkpoint_due: bool) -> bool:
@@ -126,7 +128,7 @@ class LongEpochSchedule:
         self._unread_since_s = math.inf if total.unread_since_s is None else total.unread_since_s
         times = total.source_times.values()
         follows_clock = any(each.has_append_times for each in times)
-        # Without input, a watermark moves only with the clock, or when an idle timeout ends.
+        # Without input, a watermark moves only with the clock, when an idle timeout ends, or as a poll reports.
         timeout_s = max([each.idle_timeout_s for each in times], default=0.0) + 2 * MAX_PERIOD_S
         may_advance = follows_clock or has_fired or epoch.started_at_s <= self._input_at_s + timeout_s
         due_ms = _find_next_due_ms(epoch, total, record) if may_advance else math.inf
