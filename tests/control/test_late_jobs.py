@@ -4,11 +4,12 @@ import pytest
 
 from streamscale.autoscaler.decision import Headroom
 from streamscale.graph.assignment import Slot
+from streamscale.scenario.simulator.run import Simulation
 from streamscale.scheduler.demand import GroupDemand, NodeResources
 from streamscale.scheduler.recovery import place_lost_subtasks
 from tests.support.expectations import get_report_value, simulate_report
 from tests.support.fake_cluster import STARTUP_S, FakeCluster, start_cluster
-from tests.support.scenarios import build_event, create_scenario
+from tests.support.scenarios import build_event, build_operator, create_scenario
 
 
 def set_late(cluster, name):
@@ -53,6 +54,25 @@ def test_late_job_gets_its_lost_workers_back_at_once_if_it_then_catches_up_faste
     assert len(set(cluster.get_slots("job"))) == expected_count
     cluster.run_cycles(30)
     assert len(set(cluster.get_slots("job"))) == count
+
+
+def test_fresh_job_moves_no_state_for_a_lost_node_unless_it_gains_a_worker(tmp_path):
+    operators = [
+        build_operator(name, "keyed", f"{upstream}:hash", cost_us=cost_us, state_bytes_per_key=5000, preload_state=True)
+        for name, upstream, cost_us in [("first", "events", 800), ("second", "first", 500), ("third", "second", 400)]
+    ]
+    scenario = create_scenario(
+        tmp_path,
+        duration_s=160,
+        target_utilization=0.7,
+        cluster={"max_nodes": 18, "slots_per_node": 4, "node_startup_s": 600},
+        source={"peak_rate": 28_000, "key_count": 1_000_000},
+        job={"key_groups": 4096, "operators": [*operators, build_operator("store", "sink", "third:forward")]},
+        events=[build_event(60, "wipe", "node")],
+    )
+    run = Simulation(scenario).run_to_end()
+    assert run.freshness_s.max() < 5
+    assert [rescale.reason for rescale in run.rescales if rescale.decided_s > 60] == []
 
 
 @pytest.mark.parametrize("delay_s", [0, 4])

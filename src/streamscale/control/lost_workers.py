@@ -2,11 +2,12 @@
 
 from collections.abc import Callable
 
-from streamscale.control.cycle import Cycle, Move
+from streamscale.control.cycle import Cycle, Move, PlacedMove
 from streamscale.control.horizons import Horizons
 from streamscale.control.job import ManagedJob
 from streamscale.control.reconciler import reconcile_moves
 from streamscale.graph.assignment import Slot
+from streamscale.scheduler.job_model import SMALL_STATE_BYTES
 
 # A job waits this long, since a rescale during the recovery's own catch-up would add lag. A late job does not wait if
 # the replacement lets it catch up this many times as fast. See journal/replacement-cost.md.
@@ -34,6 +35,9 @@ class LostWorkerObserver:
                 move = Move(job, "drain", "A lost node is replaced.", job.demand, max_load=job.overload_limit)
                 if not reconcile_moves(cycle, [move], may_wait=is_late):
                     self._horizons.back_off(name)
+                elif not (is_late or _is_worth_its_transfer(job, cycle.accepted.get(name) or cycle.pending[name])):
+                    cycle.remove_last_move(name)
+                    self._horizons.back_off(name)
         self._horizons.remove_ended_conditions(cycle.now_s)
 
 
@@ -47,6 +51,12 @@ def _speeds_up_catch_up(job: ManagedJob) -> bool:
 
     surplus = compute_surplus(lambda slots: len(set(slots)))
     return surplus <= 0 or compute_surplus(len) >= _MIN_SPEEDUP * surplus
+
+
+def _is_worth_its_transfer(job: ManagedJob, placed: PlacedMove) -> bool:
+    """Without a free slot, the move only puts the subtasks on the workers of other groups."""
+    current, target = (set().union(*each.placement.values()) for each in (job.current, placed.steps[-1]))
+    return len(target) > len(current) or sum(each.state_bytes for each in job.demand.values()) <= SMALL_STATE_BYTES
 
 
 def _lacks_workers(job: ManagedJob) -> bool:
