@@ -78,8 +78,8 @@ class WideStubWorker(lightweight_agents.StubWorker):
 
 def run_agents(*arguments):
     lightweight_agents.StubWorker = WideStubWorker
-    lightweight_agents.CAPACITY = NodeCapacity(SLOT_COUNT, 28 << 30, 20 << 30)
-    lightweight_agents.run_agents(*arguments)
+    fleet = lightweight_agents.Fleet(NodeCapacity(SLOT_COUNT, 28 << 30, 20 << 30), 1, 0, {})
+    lightweight_agents.run_agents(fleet, *arguments)
 
 
 def main(directory):
