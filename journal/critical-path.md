@@ -165,3 +165,4 @@ What stands in the way, worst first:
 9. With real CPU cost, a lender's and a borrower's downloads compete with their tasks. Does the tenth stay within 5 s with warm copies, and can its 13 store hosts serve them?
 10. Now that the policy leaves a full cluster alone, and a node has one download at a time, does a quarter of the full size stay within 5 s? What remains of its path, and of a destroyed machine's cost?
 11. Once a late source no longer lengthens the epochs, do the tails of 176 machines and one coordinator leave the full width within 5 s? A quarter of the state answers that with a third of the store machines.
+12. An eviction has never run on VMs. With real CPU cost, does the tenth leave a machine that is stopped for 60% of the time, and how late does that make it? What does a destroyed machine cost it now?
