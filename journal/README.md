@@ -110,6 +110,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Shifts: load follows machine speed](shifts.md)
 - [The critical path of a wide job on uneven machines](critical-path.md)
 - [Loans that do not wait for a slow lender](warm-copies.md)
+- [One late source doubled a wide job's epochs](late-source.md)
 - [A slowdown that moves between subtasks](moving-slowdown.md)
 - [The simulator's model](simulator-model.md)
 - [Sinks that are ahead, and rejected records](sink-cursors.md)

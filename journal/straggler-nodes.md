@@ -43,3 +43,12 @@ A replay of the measured trace without its five worst VMs shortens the path by o
 - Leaving any node below 0.7 caused moves for nodes at 0.54 and 0.65, which gained nothing. The slowest must be below 0.49.
 - Weighting the variation by samples raised it from 0.17 to 0.22 during a move, in which only the nodes that were being left were sampled.
 - Letting evictions raise the utilization to 0.87 or 0.95 instead of 0.8 gained nothing.
+
+## On VMs, no eviction came
+
+At the full width, one VM lost 3 of its 6 cores. The job was 5 to 7 s behind for 25 s, with 8 idle VMs, and the controller rated three nodes at 0.4 to 0.5 (measured).
+Its busiest group had a load of 0.71. The stragglers' own variation lowers the saturation against which that is compared, so presumably it showed no idle capacity; the log does not have that figure.
+
+A load below 0.8 now always counts as idle capacity, and the evidence starts at 0.7 of the freshness target, since the move takes about 10 s.
+Deciding after 2.5 s of evidence instead of 5 s was worse, since fewer stragglers were known by then: a backlog of 7.8 M events instead of 5.3 M in one of five simulated cases.
+A move in flight still delays an eviction. In a tenth, a scale-up did so for 110 s (measured).

@@ -21,7 +21,7 @@ def get_process_role(name, command):
         return "bench"
     if command[1:3] == ["-m", "streamscale"] and command[3] in COMMAND_ROLES:
         return command[3]
-    return "worker" if any(argument.startswith("streamscale.engine.") for argument in command) else "other"
+    return "worker" if any("streamscale.engine." in argument for argument in command) else "other"
 
 
 def count_requests(metrics, api):

@@ -289,7 +289,7 @@ class EpochPacer:
         length_s = self._get_work_length_s(cost)
         record_count = factor * (length_s - cost.fixed_cost_s - cost.search_s) * cost.get_record_rate() / worker_count
         if not self._has_limited_source:
-            # A stall would take all sources to their limit at once. Only one that is behind may use the others' part.
+            # A stall would take all sources to their limit at once. See journal/late-source.md.
             record_count *= cost.get_mean_fraction()
         record_count = min(record_count, self._restore_limits.get(origin, math.inf) / worker_count)
         return min(max_count, math.ceil(record_count))
