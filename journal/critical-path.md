@@ -166,3 +166,4 @@ What stands in the way, worst first:
 10. Now that the policy leaves a full cluster alone, and a node has one download at a time, does a quarter of the full size stay within 5 s? What remains of its path, and of a destroyed machine's cost?
 11. Once a late source no longer lengthens the epochs, do the tails of 176 machines and one coordinator leave the full width within 5 s? A quarter of the state answers that with a third of the store machines.
 12. An eviction has never run on VMs. With real CPU cost, does the tenth leave a machine that is stopped for 60% of the time, and how late does that make it? What does a destroyed machine cost it now?
+13. Does an eviction complete on real processes, and how soon? One VM of 32 cores runs `noisy-peak` with two lasting stragglers.

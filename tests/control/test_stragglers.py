@@ -13,13 +13,15 @@ from streamscale.graph.assignment import get_node_ids, get_slot_shares
 from tests.support.fake_cluster import STARTUP_S, start_cluster
 
 
-def run_job(cluster, duration_s, speeds, busy_fraction=0.5, freshness_s=20.0):
+def run_job(cluster, duration_s, speeds, busy_fraction=0.5, freshness_s=20.0, repeats_reports=False):
     for _ in range(duration_s):
         now_s, view, slots = cluster.now_s, cluster.views["job"], cluster.get_slots("job")
         counters = now_s, 1000 * now_s, busy_fraction * now_s, 0.0, 0.0
         work = [GroupWork(slot, "events", *counters, host_speed=speeds.get(slot.node_id, 1.0)) for slot in slots]
         operators = {"events": OperatorMetrics(len(slots), partition_count=1024)}
-        cluster.loop.evaluate_job("job", JobMetrics(now_s, 1, view.generation, operators, work, freshness_s), now_s)
+        metrics = JobMetrics(now_s, 1, view.generation, operators, work, freshness_s)
+        for delay_s in (0.0, 0.5) if repeats_reports else (0.0,):
+            cluster.loop.evaluate_job("job", metrics, now_s + delay_s)
         cluster.run_cycles(1)
         if (count := len(cluster.get_slots("job"))) != len(slots):
             cluster.set_decision("job", count, count)
@@ -62,6 +64,12 @@ def test_job_leaves_a_straggler_before_it_is_late_although_stragglers_have_lower
     monkeypatch.setattr(Headroom, "saturation", 0.72)
     run_job(cluster, 12, {"n3": 0.4}, busy_fraction=0.7, freshness_s=4.0)
     assert "n3" not in get_job_node_ids(cluster)
+
+
+def test_evaluations_between_two_reports_do_not_delay_an_eviction():
+    cluster = start_job()
+    run_job(cluster, 8, {"n3": 0.4}, repeats_reports=True)
+    assert len(cluster.rescales) == 1
 
 
 def test_paused_job_stays():

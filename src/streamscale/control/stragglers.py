@@ -69,10 +69,10 @@ class StragglerObserver:
         state = self._jobs.setdefault(job, _JobState(now_s))
         is_endangered = metrics.freshness_s > _ENDANGERED_FRACTION * job.view.settings.freshness_target_s
         if not (is_endangered or job.autoscaler.is_late()):
-            state.late_load = RunningMean()
+            state.late_load, state.sampled_at_s = RunningMean(), now_s
         elif (load := job.work.compute_max_group_load()) is not None:
             state.late_load = _add_value(state.late_load, load, now_s - state.sampled_at_s)
-        state.sampled_at_s = now_s
+            state.sampled_at_s = now_s
         return any(self._speeds[key][0].value < SLOW_NODE_SPEED for key in host_speeds)
 
     def update_speeds(self, now_s: float) -> dict[str, float]:
