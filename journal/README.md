@@ -86,6 +86,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Planned exits repeat no work](planned-exits.md)
 - [One lost node, with per-record functions](lost-node.md)
 - [What a rollback downloads, and what it forgets](rollback-loans.md)
+- [What a lost machine costs, second by second](replacement-cost.md)
 - [Zones](zones.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Stalled disks, flapping nodes and a store in a brownout](gray-failures.md)
