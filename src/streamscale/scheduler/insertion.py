@@ -27,18 +27,17 @@ def select_workers(
     A subtask fits if the load of its worker and node stays within limit. Nodes with fewer subtasks of group come first.
     """
     table, shares = model.build_table(subtasks), model.estimate_shares(subtasks)
-    is_allowed = model.find_allowed_workers(subtasks, shares, group, 1 / model.parallelism[group])
+    added_bytes = model.sum_added_bytes(subtasks, shares)
+    is_allowed = model.find_allowed_workers(subtasks, added_bytes, group, 1 / model.parallelism[group])
     if excluded_workers is not None:
         is_allowed[excluded_workers] = False
     added_work = model.subtask_loads[group] + model.get_displaced_hot_work(subtasks)[group]
     work = model.group_loads[subtasks.groups] * shares
     thread_loads, added_loads = table.sum_thread_loads(subtasks.workers, work), added_work / model.speeds
-
-    def predict_loads(thread_loads: Floats) -> Floats:
-        node_loads = table.sum_node_loads(thread_loads) + added_loads / table.node_slot_counts
-        return np.asarray(np.maximum(thread_loads + added_loads, node_loads) + 1e-3 * node_loads)
-
-    loads, is_used = predict_loads(thread_loads), np.bincount(subtasks.workers, minlength=len(thread_loads)) > 0
+    node_loads = table.sum_node_loads(thread_loads)
+    raised_node_loads = node_loads + added_loads / table.node_slot_counts
+    loads = np.maximum(thread_loads + added_loads, raised_node_loads) + 1e-3 * raised_node_loads
+    is_used = np.bincount(subtasks.workers, minlength=len(thread_loads)) > 0
     tiers = np.where(loads <= max(limit, added_work) + LOAD_TOLERANCE, _FITTING, _SHARED)
     if model.group_loads.sum() <= limit:  # a job below one slot never gets a second worker
         tiers[is_used] = _FITTING
@@ -46,7 +45,7 @@ def select_workers(
         is_allowed &= tiers == _FITTING
     if not is_allowed.any():
         return np.zeros(0, np.int64)
-    free_slots = (1 - table.sum_node_loads(thread_loads)) * table.node_slot_counts
+    free_slots = (1 - node_loads) * table.node_slot_counts
     is_idle = ~is_used & (free_slots >= added_work / 2) & (model.speeds >= 2 * MIN_RELATIVE_SHARE)
     if model.is_divisible[group] and model.worker_counts[group] > 1:
         tiers[is_idle & (tiers == _SHARED)] = _IDLE
@@ -54,15 +53,15 @@ def select_workers(
     is_allowed &= tiers == tier
     if tier == _SHARED:
         loads += _COLOCATION_PENALTY * node_counts
-        level = max(limit, model.mean_load)
-        loads = _predict_shared_loads(model, subtasks, work, thread_loads, loads, is_allowed, added_work, level)
-        max_count = max(1, min(max_count, len(np.unique(model.nodes[is_allowed])) // 4))
+        free_loads = max(limit, model.mean_load) - np.maximum(thread_loads, node_loads)
+        loads = _predict_shared_loads(model, subtasks, work, free_loads, loads, is_allowed, added_work)
+        max_count = max(1, min(max_count, int(np.count_nonzero(np.bincount(model.nodes[is_allowed]))) // 4))
     else:
         # A worker that holds the group's state needs no transfer, and a used one no further process.
         ranks = 4 * node_counts + 2 * (model.held_shares[group] == 0) + ~is_used
         is_allowed &= ranks == ranks[is_allowed].min()
     # Of equally loaded workers, that with the emptiest disk is preferred, which spreads the transfer too.
-    free_bytes = (model.free_bytes - model.sum_added_bytes(subtasks, shares))[model.nodes]
+    free_bytes = (model.free_bytes - added_bytes)[model.nodes]
     loads -= 1e-5 * bool(model.group_bytes[group]) * free_bytes / max(1.0, free_bytes.max())
     workers = np.flatnonzero(is_allowed)
     workers = workers[loads[workers].argsort(kind="stable")]
@@ -84,17 +83,20 @@ def select_swap(model: JobModel, subtasks: Subtasks, shares: Floats, source: int
     gains = loads[source] ** 8 + loads**8
     gains -= (loads[source] - moved_work / speeds[source]) ** 8 + (loads + moved_work / speeds) ** 8
     hot_work = model.get_hot_work(subtasks)
-    is_allowed = model.find_allowed_workers(subtasks, shares, group, shares[source])[workers] & (gains > 0)
+    added_bytes = model.sum_added_bytes(subtasks, shares)
+    is_allowed = model.find_allowed_workers(subtasks, added_bytes, group, shares[source])[workers] & (gains > 0)
     is_allowed &= model.is_accepting[worker] & ~np.isin(groups, groups[workers == worker])
     is_allowed &= hot_work + hot_work[source] == 0
     return int(np.where(is_allowed, gains, -np.inf).argmax()) if is_allowed.any() else None
 
 
 def rank_within_keys(keys: Indexes) -> Indexes:
-    """Return, for each element, how many earlier ones have the same key."""
-    order = keys.argsort(kind="stable")
+    """Return, for each element, how many earlier ones have the same key. No key may be negative."""
+    counts = np.bincount(keys)
+    # NumPy sorts integers of up to 16 bits in linear time.
+    order = keys.astype(np.min_scalar_type(len(counts))).argsort(kind="stable")
     ranks = np.empty(len(keys), np.int64)
-    ranks[order] = np.arange(len(keys)) - keys[order].searchsorted(keys[order])
+    ranks[order] = np.arange(len(keys)) - (counts.cumsum() - counts)[keys[order]]
     return ranks
 
 
@@ -102,22 +104,19 @@ def _predict_shared_loads(
     model: JobModel,
     subtasks: Subtasks,
     work: Floats,
-    thread_loads: Floats,
+    free_loads: Floats,
     loads: Floats,
     is_allowed: Mask,
     added_work: float,
-    level: float,
 ) -> Floats:
-    """Return loads without the work that the other workers of each subtask's group can take below level.
+    """Return loads without the work that the other workers of each subtask's group can take within their free_loads.
 
     The allowed workers of one group compete for that slack in the order of their loads, so the groups with the most
     slack get the most subtasks beside theirs, and all end with about the same headroom.
     """
-    groups, workers, _ = subtasks
-    table, worker_count = model.build_table(subtasks), len(loads)
-    total_loads = np.maximum(thread_loads, table.sum_node_loads(thread_loads))
+    (groups, workers, _), worker_count = subtasks, len(loads)
     fractions = work / np.maximum(np.bincount(workers, work, worker_count), 1e-9)[workers]
-    slack = ((level - total_loads) * model.speeds)[workers] * fractions
+    slack = (free_loads * model.speeds)[workers] * fractions
     other_slack = np.bincount(groups, slack)[groups] - slack
     order = np.lexsort((loads[workers], ~is_allowed[workers]))
     other_slack[order] -= rank_within_keys(groups[order]) * added_work

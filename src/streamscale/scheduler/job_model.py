@@ -115,11 +115,14 @@ class JobModel:
         added_bytes = np.maximum(shares - self.held_shares[groups, workers], 0) * self.group_bytes[groups]
         return np.bincount(self.nodes[workers], added_bytes, len(self.free_bytes)).astype(np.float64)
 
-    def find_allowed_workers(self, subtasks: Subtasks, shares: Floats, group: int, share: float) -> Mask:
-        """Return which workers do not run group yet, and have the memory and the disk for share of it."""
+    def find_allowed_workers(self, subtasks: Subtasks, added_bytes: Floats, group: int, share: float) -> Mask:
+        """Return which workers do not run group yet, and have the memory and the disk for share of it.
+
+        added_bytes is the result of sum_added_bytes.
+        """
         is_used = np.bincount(subtasks.workers, minlength=len(self.slots)) > 0
         has_memory = np.bincount(self.nodes, is_used, len(self.free_bytes)) < self._max_worker_counts
-        free_bytes = np.maximum(self.free_bytes - self.sum_added_bytes(subtasks, shares), 0)
+        free_bytes = np.maximum(self.free_bytes - added_bytes, 0)
         is_allowed: Mask = free_bytes[self.nodes] + 0.5 >= self.group_bytes[group] * (share - self.held_shares[group])
         is_allowed &= (self.is_accepting | (self.held_shares[group] > 0)) & (is_used | has_memory[self.nodes])
         is_allowed[subtasks.workers[subtasks.groups == group]] = False
