@@ -53,3 +53,14 @@ A run on real processes then showed a second cause, which may be the only one. E
 A load below 0.8 now always counts as idle capacity, and the evidence starts at 0.7 of the freshness target, since the move takes about 10 s.
 Deciding after 2.5 s of evidence instead of 5 s was worse, since fewer stragglers were known by then: a backlog of 7.8 M events instead of 5.3 M in one of five simulated cases.
 A move in flight still delays an eviction. In a tenth, a scale-up did so for 110 s (measured).
+
+## A sudden straggler among steady nodes
+
+Measured twice on a 32-core machine: `noisy-peak` at a stated utilization of 0.66, on 45 steady nodes, of which one falls to a quarter of its speed and one to 0.45.
+The job fell 11 and 12 s behind. In the traced run, the first shift came 9 s after the slowdown:
+
+- Within 2 s the window held 20 epochs. The shifts among them had been decided before the slow node's samples arrived, and no later epoch could start.
+- The slow node had a source. Once that was behind, it read its full limit in each epoch, which took 0.43 s.
+
+No eviction came in either run. The mean of 10 s needs 12 s to fall below 0.49, and another move had started by then, so **an eviction has only run in simulations and tests**.
+A source that limits its reads by its own time per record would keep the epochs moving. That is not built.
