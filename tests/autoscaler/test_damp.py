@@ -46,6 +46,17 @@ def test_each_undone_scale_down_lengthens_the_hold_until_the_rate_falls():
     assert job.run_for(200).parallelism["sessions"] < STEADY_PARALLELISM["sessions"]
 
 
+def test_subtasks_that_a_full_cluster_takes_during_a_backlog_start_no_hold():
+    job = FluidJob(environment=Environment(node_startup_s=1), step_s=2).run_for(1000)
+    job.backlogs = {"events": 900_000}
+    assert job.run_for(10).parallelism["sessions"] > 2 * STEADY_PARALLELISM["sessions"]
+    job.parallelism = STEADY_PARALLELISM | {"sessions": 7}
+    job.generation += 1
+    job.reset_counters()
+    assert job.run_for(20).parallelism["sessions"] > 2 * STEADY_PARALLELISM["sessions"]
+    assert job.run_for(250).parallelism["sessions"] == STEADY_PARALLELISM["sessions"]
+
+
 def test_pending_scale_up_does_not_shrink_with_a_fluctuating_backlog():
     job, sizes = FluidJob(environment=Environment(node_startup_s=120), is_applying=False, step_s=10).run_for(200), []
     for backlog in (200_000, 150_000, 200_000, 150_000):

@@ -45,6 +45,8 @@ class GroupChange(msgspec.Struct, frozen=True, gc=False):
     rate: float = 0.0  # the sum of the sources' arrival rates
     undone_count: int = 0  # consecutive scale-downs that were undone by a recurring backlog or at an unchanged rate
     needed_time_s: float = 0.0  # at which the job last had that rate or a backlog, if undone_count is not 0
+    is_imposed: bool = False  # a scale-down that the policy did not propose, as on a full cluster, tests no estimate
+    has_proposed_reduction: bool = False  # since then
 
 
 class Damping(msgspec.Struct, frozen=True):
@@ -126,7 +128,12 @@ def damp_sizes(
     proposal = _complete_proposal(config, size, Proposal(target, reason, is_urgent=is_urgent), current)
     decay = math.exp(-max(now_s - damping.time_s, 0.0) / config.timing.memory_s)
     undone_count, is_cut = decay * damping.undone_count, is_cut and bool(pending)
-    return proposal, Damping(damping.changes, pending, now_s, saving_s, undone_count, damping.backlogs, is_cut)
+    changes = damping.changes | {
+        name: replace(damping.changes[name], has_proposed_reduction=True)
+        for name, count in current.items()
+        if proposal.parallelism[name] < count
+    }
+    return proposal, Damping(changes, pending, now_s, saving_s, undone_count, damping.backlogs, is_cut)
 
 
 def _is_negligible(size: JobSize, pending: Parallelism, current: Parallelism) -> bool:
@@ -160,7 +167,8 @@ def _track_changes(
             is_undone |= direction > 0 > change.direction and has_returned
             drain_load = group.drain_load * (direction > 0)
             undone_count = change.undone_count
-            if direction > 0 > change.direction and group.constraint not in PLANNED_CONSTRAINTS:
+            is_unrelated = change.is_imposed or group.constraint in PLANNED_CONSTRAINTS
+            if direction > 0 > change.direction and not is_unrelated:
                 is_proposed = max(damping.pending.get(name, 0), group.parallelism) > change.parallelism
                 # A single backlog, as after a stall or a fault, does not show that the smaller size was wrong.
                 is_for_backlog = was_late and group.steady_parallelism <= change.parallelism
@@ -168,8 +176,10 @@ def _track_changes(
                 has_failed = is_proposed and (is_repeated or (_is_similar(change.rate, rate) and not is_for_backlog))
                 is_recent = now_s - change.time_s < timing.reversal_window_s
                 undone_count = min(undone_count + 1, MAX_RECURRENCE_COUNT) if has_failed and is_recent else 0
-            load = group.known_load + drain_load
-            changes[name] = GroupChange(count, direction, now_s, load, drain_load, rate, undone_count, now_s)
+            load, is_imposed = group.known_load + drain_load, direction < 0 and not change.has_proposed_reduction
+            changes[name] = GroupChange(
+                count, direction, now_s, load, drain_load, rate, undone_count, now_s, is_imposed
+            )
         elif change.undone_count and (size.is_catching_up or rate * REVERSAL_LOAD_RATIO > change.rate):
             damping = replace(damping, changes=damping.changes | {name: replace(change, needed_time_s=now_s)})
     if not changes:
