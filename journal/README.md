@@ -18,7 +18,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The utilization follows from the cost of a lost node](chosen-utilization.md)
 - [Warm-ups counted as costs and as external limits](cold-caches.md)
 - [Checking state against its declared type](typed-checks.md)
-- [The per-record path: slices, unread fields and omitted copies](per-record-path.md)
+- [The per-record path: slices, unread fields, omitted copies and field expressions](per-record-path.md)
 - [State that is stored per element](collections.md)
 - [Combining a window's records before the exchange](combined-windows.md)
 - [A job ends with its bounded sources](bounded-sources.md)

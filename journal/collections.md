@@ -60,4 +60,40 @@ never closed that undo interval, so a later rollback freed the same rows twice.
 
 The first test of expiry passed although its watermark hardly moved: its traffic had a rare partition. It now asserts that state expires between records.
 
-The current figures are in `docs/results.md`.
+## Fewer calls per access
+
+Most of a record's time in the `MapState` and `ListState` jobs went to dozens of small Python calls. No change below affects the stored format. They were made together, so each gain is that of its part of the profile.
+
+| Change | Gain, by a sampler on CPU time, in the scaled µs of [the per-record path](per-record-path.md#the-floor) |
+| --- | --- |
+| A map keeps its latest scalar element, which `state[key] += n` uses twice | 5.2 to 4.7 in the job's function |
+| `PageTree` is a `Struct`, and the addresses of pages are computed only if a batch uses one | 1.7 to 1.3 for opening the keys |
+| A call's few flat elements are checked one by one, not column by column | 3.9 to 1.4 for a list of `Struct`s |
+| The first and the last elements of a list have their own branches | 6.5 to 3.3 in the job's function |
+| The entries of 256 inner pages are cached, and searched with `bisect` | 6 to 9 unscaled µs in `_find_position` became about 3 |
+| An assigned dictionary of scalars is inserted in runs | Not measured alone. Loading 20,000 keys of 100 elements had spent 70% in single insertions |
+
+Together, the worker went from 16.1 to 14.4 µs for the map, and from 26 to 16.5 for the list, in single runs. Processing 2 MB, 1 MB or 512 KB of values at a time instead of 8 MB, to keep them in the cache, gave 23.1, 23.7 and 25.3
+against 23.5 unscaled µs, so that stays.
+
+## The floor of a map
+
+**Twice Flink** would be about 20 µs per event. A cluster took 26 in one run. These are rounded shares of its profile:
+
+| Part | µs |
+| --- | --- |
+| What any job pays: source, keys, loops and output | 4.5 |
+| The function's three accesses: searching the page, building the changed one, and about 12 calls | 4 |
+| Reading, verifying and decoding each key's 1.7 KB, and creating and freeing its objects | 3 |
+| Encoding, hashing and writing those bytes | 3 |
+| Checkpoints, uploads and the reclaiming of files, which handle them again | 6 |
+| The rest of the worker | 2 |
+| Controller, coordinator and agent | 3.4 |
+
+Half of that moves a whole page for a change of 5 bytes. Flink's job writes its whole value too, but in compiled code, from input in memory, and without output. A patch costs an estimated 10 µs in Python, more than the bytes that it saves.
+
+**A flat cost** needs an access to a page to be as cheap as one to the root, which arrives in the batch's one vectorized read. From 10,000 elements on, each record instead probes the index (3 to 5 µs), reads and verifies a page
+with its own system call (5 to 7), descends the tree (5 to 7), and searches and rewrites twice the bytes. That is a step of about 15 µs where a map leaves its root, at about 240 such elements. After it the cost is nearly flat:
+39 µs for 10,000 elements, and 45 for a million. The function chooses the page, so the reads cannot be batched.
+
+A `ListState` now has 2.1 times Flink's rate in the median, and a `MapState` 1.25 times; another four runs gave 2.1 and 1.5 times. The current figures are in `docs/results.md`.

@@ -1,4 +1,4 @@
-# The per-record path: slices, unread fields and omitted copies
+# The per-record path: slices, unread fields, omitted copies and field expressions
 
 ## Problem
 
@@ -84,12 +84,64 @@ A keyed batch task of the largest job's shape took 4.4 ms, in one process with 3
 
 Nothing in the operators or the records is worth a change there. One buffer of rows per receiver, instead of one for each column, could save about 0.3 ms (estimated).
 
+## Field expressions
+
+After those changes, twice 90de64f5 was met for dataclasses, and missed for an `int` and a `Struct`, at about 1.5 and 1.7 times. A sampler on CPU time, which a busy machine does not distort, showed one item
+that was still large: the protection around the first filter and map. Their clock readings and copies, and the check that replaces the exchange's copy, took 0.8 of the worker's 6.2 µs, and the two functions 0.3.
+
+That protection is for functions that hang, keep their results or share them. The bytecode can exclude all three: a *field expression* has no store, loop, global or call, except a few methods of strings and `get`, and a map
+reads each field once. On freshly decoded JSON it runs in one comprehension per slice, and its results are known to be exclusive. If it raises, the slice runs again on the ordinary path, which is safe because nothing has
+changed. `*` and `%` are excluded: the first can repeat a list, and with both a record could choose the size of the result.
+
+Each change was switched every two epochs in one process, on a machine with a load of 30 to 100 on 32 cores. Median µs per event:
+
+| Change | `int`: without, with | `Struct`: without, with |
+| --- | --- | --- |
+| Field expressions | 6.63, 5.84 | 10.2, 9.6 |
+| Of that, the omitted check at a local exchange | 6.12, 5.84 | 9.64, 9.59 |
+| A keyed function's new, flat dictionary is checked in the loop, and not copied. 170 and 115 epochs of each kind | 6.70, 6.58 | 11.2, 10.2 |
+| The same in an earlier run of 45 and 24 epochs | 5.94, 5.84 | 9.5, 9.6 |
+| `removeprefix` for a value's schema prefix, in a microbenchmark | | 0.07 less per key |
+
+A map that calls anything else, such as the constructor in the dataclass job, keeps the ordinary path, and so does every operator after it.
+
+| Tried | Result |
+| --- | --- |
+| Slices of 192, 768 and 1,536 KB instead of 384 | 7.25, 7.47 and 7.71 against 7.23 µs |
+| Epochs of 4,000, 8,000, 16,000 and 32,000 records | 5.7, 5.5, 5.3 and 5.3 µs |
+| Lengths of values from the rows, in place of four passes over the values | 0.02 µs for each pass and key. Removed |
+| Keeping decoded values between epochs | Not built. By the profile, it could save 0.8 of 6.6 µs for a dictionary with few keys, and about 0.9 of 7.5 for a `Struct` if all keys fitted. Each kept value would need a proof that no function refers to it, and a dead letter needs the old bytes |
+
+## The floor
+
+µs per event, by the sampler, scaled to a core on which the `int` job's functions and its decoding take 1.7 µs without any I/O:
+
+| Part | `int` | `Struct` | Dictionary, 1,000 keys |
+| --- | --- | --- | --- |
+| Reading lines, their offsets and the input's checksum | 0.4 | 0.5 | 0.5 |
+| msgspec's decoder, and the depth limit | 0.9 | 1.1 | 0.8 |
+| The job's functions and the loops around them | 1.3 | 2.1 | 1.8 |
+| Keys, hashes and rows | 0.3 | 0.5 | 0.4 |
+| Reading, verifying and decoding values | 0.2 | 0.7 | 0.7 |
+| Checking, encoding and writing values | 0.3 | 0.9 | 1.1 |
+| Freeing records and values | 0.3 | 0.5 | 0.5 |
+| Output, checkpoints and the rest | 0.6 | 1.2 | 0.8 |
+| **The worker** | **4.3** | **7.5** | **6.6** |
+
+A cluster adds its controller, coordinator and agent, which use 0.14 of a core even when the job is idle: 1.1 to 1.2 µs per event
+for an `int`, a sixth of the total. An epoch of 20 records costs 2 ms, and no line has over 3% of that.
+
 ## Result
 
-**Twice 90de64f5 is met for dataclasses, and missed for an `int` and a `Struct`**, at about 1.5 and 1.7 times. `docs/results.md` has the figures. An earlier set of three alternating runs, before the last
-small changes, gave 1.1 to 1.8 (few keys), 1.0 to 2.5 (`int`), 1.6 to 2.5 (`Struct`) and 2.5 to 3.8 (dataclass); the host's speed changed between its runs.
+The worker's cost fell by about 18% for an `int`, and by 10 to 15% for a `Struct`. **Twice 90de64f5 is not met reliably**, and single runs vary by more than the gap. All were on a machine with a load of 50 to 120:
 
-Bytewax stays ahead for a dictionary with 1,000 keys. It keeps objects between snapshots, and that run has only half a second of work, of which the control plane adds a quarter.
+| Ratio to 90de64f5 in each simultaneous pair | `int` | `Struct` |
+| --- | --- | --- |
+| Two cores each: the runs of `docs/results.md` | 1.76, 1.65, 1.59, 2.22 | 2.01, 2.22, 1.96, 1.13 |
+| One core each, shared with other work | 1.67, 1.96, 2.07, 1.96, 2.07 | 1.73, 1.82, 2.37, 2.20, 1.86 |
+| Two cores each, but a mistake in the script put a second benchmark on those of 90de64f5 | 1.96, 2.24, 1.49, 1.70 | 1.80, 2.07, 2.06, 2.11 |
 
-A `MapState` of 100 entries had been compared only with Flink's figure from a slower machine. Side by side it equals Flink, instead of doubling it. About a quarter of its time copies, verifies and writes the key's whole
-page of 2 KB, and the rest is flat. Halving it needs both smaller writes and fewer Python calls per access.
+What stands in the way is the table above: decoding and the job's own functions are half of the worker, no other part exceeds 1.2 µs, and the control plane adds a sixth.
+
+**Bytewax stays ahead for a dictionary with 1,000 keys**, at 92 against 68. That backlog is half a second of work, but its output is committed after 1.7 s, in which the control plane uses 2.8 µs per event.
+Bytewax needs 8 to 11 µs in all, and keeps objects between snapshots. With 400,000 events the two are level: of nine simultaneous pairs, `streamscale` was ahead in four.
