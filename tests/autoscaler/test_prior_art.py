@@ -205,6 +205,27 @@ def test_scale_up_that_waits_for_a_full_cluster_stays_cut_and_follows_the_costs(
     assert job.decision.get_parallelism() == {"events": 3, "sessions": 10, "store": 2}
 
 
+@pytest.mark.parametrize("rate", [165_000, 175_000, 190_000])
+def test_wide_job_gets_no_more_subtasks_than_the_cluster_has_slots(rate):
+    job = FluidJob(parallelism={"events": 33, "sessions": 115, "store": 33}, rates={"events": rate})
+    job.slot_limit = 200
+    assert sum(job.run_for(30).parallelism.values()) == 200
+
+
+@pytest.mark.parametrize(("speed_variation", "is_scaled_up"), [(0.0, True), (0.005, False)])
+def test_brief_cost_of_one_group_causes_no_small_scale_up_on_uneven_nodes(speed_variation, is_scaled_up):
+    job = FluidJob(parallelism={"events": 23, "sessions": 78, "store": 3}, rates={"events": 100_000})
+    job.costs_s["store"], build_metrics = 48e-6, job.build_metrics
+    job.build_metrics = lambda: msgspec.structs.replace(build_metrics(), speed_variation=speed_variation)
+    job.autoscaler.record_rescale(30, 0.1)
+    assert job.run_for(30).rescales == []
+    job.costs_s["store"] = 58e-6
+    job.run_for(20).costs_s["store"] = 48e-6
+    assert bool(job.run_for(20).rescales) == is_scaled_up
+    job.costs_s["store"] = 58e-6
+    assert job.run_for(60).parallelism["store"] > 3
+
+
 def test_scale_down_stops_at_the_size_that_fits_the_state():
     environment = Environment(build_timing(60), disk_per_node_bytes=400e6)
     job = FluidJob(environment=environment, rates={"events": 500}, gauges={"sessions": {"state_bytes": 1_200_000_000}})

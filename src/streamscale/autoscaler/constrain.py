@@ -21,6 +21,7 @@ from streamscale.graph.fitting import DISK_OVERLOAD_LIMIT, count_subtasks_for_st
 SLOT_TOLERANCE = 1e-9  # keeps a sum of scaled reservations within its limit despite rounding
 MIN_GRANTED_SHARE = 0.25  # of a slot, for another subtask. Below it, the subtask would use other jobs' slots
 KEPT_BUSY_FRACTION = 0.5  # of a group's other subtasks, above which it keeps one in a shared slot
+MIN_WIDE_SUBTASK_COUNT = 100
 REFUSAL_DESCRIPTIONS = {
     "state_fit": "The state would not fit on fewer subtasks.",
     "slot_quota": "The job needs more slots than its quota.",
@@ -111,7 +112,12 @@ def limit_decision(
     if (grant := config.environment.slot_grant) and _count_slots(groups) > grant.slots:
         decision = replace(decision, requested_groups=groups)
         groups, refusal = _fit_quota(config, size, groups, current, grant.slots, grant.reason), grant.reason
-    if _count_slots(groups) > slot_limit:
+    if _overfills_wide_cluster(groups, current, slot_limit):
+        refusal = "cluster_capacity"
+        groups = {name: replace(group, reserved_slots=group.parallelism) for name, group in groups.items()}
+        config = replace(config, environment=replace(config.environment, can_share_slots=False))
+        groups = _fit_slots(config, groups, current, current, slot_limit, refusal)
+    elif _count_slots(groups) > slot_limit:
         refusal = "cluster_capacity"
         groups = _fit_slots(config, groups, current, current, slot_limit, refusal)
     if refusal:
@@ -140,6 +146,13 @@ def convert_to_advice(decision: Decision, unchanged: Groups) -> Decision:
 
 def _count_slots(groups: Groups) -> float:
     return sum([group.reserved_slots for group in groups.values()])
+
+
+def _overfills_wide_cluster(groups: Groups, current: Parallelism, slot_limit: float) -> bool:
+    """Return whether a wide job of busy subtasks grows beyond slot_limit. Each stage would wait for a shared worker."""
+    count = sum([group.parallelism for group in groups.values()])
+    is_busy = _count_slots(groups) > SATURATED_BUSY_FRACTION * count
+    return is_busy and MIN_WIDE_SUBTASK_COUNT <= sum(current.values()) < count and count > slot_limit
 
 
 def _needs_shared_slot(groups: Groups, granted: Parallelism, name: str, slot_limit: float, current_count: int) -> bool:

@@ -21,6 +21,7 @@ MIN_SOURCE_SHARE = 0.05  # a source with less of the arrivals does not delay a s
 UNDONE_COST_EXPONENT = 2.3
 REVERSAL_LOAD_RATIO = 1.2  # a group whose load has changed by this factor may change direction at once
 MIN_GROWTH_RATIO = 1.03  # of a job's subtasks; a smaller gain is within the noise of its loads
+MAX_UNCONFIRMED_RATIO = 1.05  # on uneven nodes, a smaller scale-up must be needed for as long as a rescale takes
 UNDONE_HOLD_RATIO = 4.0  # between the holds after a group's consecutive undone scale-downs
 # A scale-up for one of these does not show that the scale-down before it has failed.
 PLANNED_CONSTRAINTS = ("schedule", "window_burst", "daily_pattern", "external_limit", "min_parallelism")
@@ -57,6 +58,7 @@ class Damping(msgspec.Struct, frozen=True):
     undone_count: float = 0.0  # decays with Timing.memory_s
     backlogs: BacklogHistory = BacklogHistory()
     is_cut: bool = False  # pending is only the part that fits the cluster
+    unconfirmed_s: float = 0.0  # for how long a small scale-up has been needed without a break
 
 
 def damp_sizes(
@@ -78,6 +80,11 @@ def damp_sizes(
     small = [name for name in small if name not in unsampled]
     if (unsampled and not small) or any(cost.is_overestimated(config.timing.smoothing_s) for cost in small_costs):
         is_measured = False
+    step_s, unconfirmed_s = min(max(now_s - damping.time_s, 0.0), config.timing.smoothing_s), 0.0
+    if small and not damping.pending and _may_be_slow_period(config, estimate, size, current, blocked):
+        unconfirmed_s = damping.unconfirmed_s + step_s
+        if unconfirmed_s < estimate.get_rescale_cost(config)[0]:
+            small = []
     # The slots of a full cluster are divided again by the current loads.
     previous, is_cut = damping.pending, damping.is_cut
     if is_cut and small and is_measured:
@@ -110,11 +117,12 @@ def damp_sizes(
         reduced = {name: count if blocked[name] < 0 else needed[name] for name, count in current.items()}
         needed, reduced = (_apply_whole_job_policy(config, size, each) for each in (needed, reduced))
         saving_fraction = _compute_saving_fraction(size, current, reduced)
-        step_s = min(max(now_s - damping.time_s, 0.0), config.timing.smoothing_s)
         # Subtasks that may not be removed yet cost as much as the others.
         added_s = _compute_saving_fraction(size, current, needed) * step_s
         saving_s = max(saving_s + added_s / (1 + damping.undone_count) ** UNDONE_COST_EXPONENT, 0.0)
-        if all(groups[name].parallelism >= count for name, count in current.items()):
+        if unconfirmed_s:
+            reason = "A small scale-up waits until its cause has outlasted the slow periods of nodes."
+        elif all(groups[name].parallelism >= count for name, count in current.items()):
             is_lag_persistent = estimate.get_lag_s() > config.slack_s and not size.is_catching_up
             reason = (
                 "The job lags, and no permitted scale-up would help."
@@ -133,7 +141,18 @@ def damp_sizes(
         for name, count in current.items()
         if proposal.parallelism[name] < count
     }
-    return proposal, Damping(changes, pending, now_s, saving_s, undone_count, damping.backlogs, is_cut)
+    return proposal, Damping(changes, pending, now_s, saving_s, undone_count, damping.backlogs, is_cut, unconfirmed_s)
+
+
+def _may_be_slow_period(
+    config: JobConfig, estimate: Estimate, size: JobSize, current: Parallelism, blocked: dict[str, int]
+) -> bool:
+    """Return whether a job that is not late needs so few subtasks that a slow period of some nodes may be the cause."""
+    if not size.has_speed_variation or estimate.get_lag_s() > config.settings.freshness_target_s:
+        return False
+    planned = _plan_scale_up(size, {}, current, blocked, True)
+    is_announced = any(each.constraint in PLANNED_CONSTRAINTS for each in size.groups.values())
+    return sum(planned.values()) < MAX_UNCONFIRMED_RATIO * sum(current.values()) and not is_announced
 
 
 def _is_negligible(size: JobSize, pending: Parallelism, current: Parallelism) -> bool:

@@ -46,6 +46,7 @@ class JobSize(msgspec.Struct, frozen=True):
     groups: dict[str, GroupSize]
     headroom: Headroom
     is_catching_up: bool  # a backlog exists, and every group can outrun the arrivals
+    has_speed_variation: bool = False
 
 
 def size_job(
@@ -129,7 +130,7 @@ def size_job(
             state_bytes,
             max(fitting_count, observation.latest[name].state_parallelism),
         )
-    return JobSize(groups, headroom, drain is not None)
+    return JobSize(groups, headroom, drain is not None, observation.speed_variation > 0)
 
 
 def _compute_burst_loads(
