@@ -31,6 +31,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Telling demand from incidents](demand-and-incidents.md)
 - [Why jobs were late on crowded nodes](crowded-nodes.md)
 - [An epoch queue, and feedback from saturated nodes](epoch-queue.md)
+- [Hundreds of restarts, and what else makes a small job late](mass-restarts.md)
 - [What a deployment does to stored data](deployments.md)
 - [Independent design review](design-review.md)
 - [An ablation for each detector](detector-ablations.md)

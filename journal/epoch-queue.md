@@ -79,6 +79,8 @@ Required starts now take turns. With 22 of 102 workers killed on one core, the r
 
 ## What remains
 
+[Hundreds of restarts](mass-restarts.md) continues from here.
+
 - None of this has run with 4,000 jobs, or on hosts that really steal time.
 - A day of 20 minutes allows 1.2 s over the target. A slow host costs about 3 s, since its first step comes after 5 s. A lost node costs more, and so does a store that stalls for 2 s: a small job has about 0.8 s of slack.
 - A restart costs 0.13 to 0.25 s of CPU time. Without a spare node or a cheaper start, hundreds of them cannot end within 5 s.

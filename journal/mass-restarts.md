@@ -34,9 +34,10 @@ Two further changes protect the node's other jobs. They were not measured apart.
 | --- | --- | --- |
 | Before (ba83287d), one run | 9.9 s | 14.6 s |
 | Without the preloaded certificate, beside that run | 5.0 s | 9.4 s |
-| Now | LOST_RUNS |
+| Now, three runs | **4.7; 4.5; 4.8 s** | 8.9; 9.1; 9.6 s |
+| Now, with `--checkpoint-interval-s 1`, which rules out long epochs; one run | 5.1 s | 9.9 s |
 
-The margin is small, and it needs the default checkpoint interval. FIXED_RUN
+Two runs shared 16 cores at a time. The margin is small, and a killed node is noticed at once, where a silent one takes a second or two more.
 
 `1000-jobs` needs 29 cores, and was **not run again**. Smaller copies, with one node killed (measured, one run for each cell; all output was right):
 
@@ -44,9 +45,10 @@ The margin is small, and it needs the default checkpoint interval. FIXED_RUN
 | --- | --- | --- |
 | 360 jobs on 6 nodes of one core | 2.5 s; 54 | 1.8 s; 7 |
 | The same on 5 or 6 nodes | 1.0 s; 2 | 1.1 s; 5 |
-KILL_ROW| Half of `1000-jobs` on nodes of 2 cores: 6 of them before, and 5 after | 2.2 s; 35 | 2.3 s; 94 |
+| 350 lighter jobs on 5 nodes | 2.7 s; 115 | 0.3 s; 0 |
+| Half of `1000-jobs` on nodes of 2 cores: 6 of them before, and 5 after | 2.2 s; 35 | 2.3 s; 94 |
 
-None reproduces the 15 s of the full scenario, so they do not show that it is gone. In the last row a survivor was given more load than its cores could carry, and 110 periods of its jobs ended up to 1.1 s late.
+The number of jobs on the killed node differs between runs, and was not recorded, so the rows are weak evidence. None reproduces the 15 s of the full scenario, so they do not show that it is gone. In the last row a survivor was given more load than its cores could carry, and 110 periods of its jobs ended up to 1.1 s late.
 No order of starts helps there; spare capacity does.
 
 ## The other causes of late jobs
