@@ -98,6 +98,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The price of held capacity](priced-holds.md)
 - [A capacity target instead of requests for each cycle](capacity-target.md)
 - [Placement in near-linear time](linear-placement.md)
+- [Evaluating jobs during a planning cycle, and a controller with 10,000 jobs](interleaved-planning.md)
 - [The phases, faults and limits of the promise check](promise-check-method.md)
 - [One rule for copying records](record-copies.md)
 - [Which records a custom sink's call has](record-identity.md)

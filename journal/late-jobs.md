@@ -56,13 +56,30 @@ The six losses reach their target only if the first does not make the job late, 
 The longest planning cycle, in CPU seconds on a busy machine with a simulated engine, was 0.34 after the largest job lost 5% of its nodes, and 0.8 for a surge of 1,000 jobs in a full cluster.
 For a surge of 10,000 jobs on 2,000 nodes it was **1.2**; the median was 0.48, and 2 of 61 cycles took over 1 s.
 
+## Later runs
+
+Four clusters at once, on four cores each. The runs after a semicolon include the change below.
+
+| Case | Seconds late | Target | What stands in the way |
+| --- | --- | --- | --- |
+| The step, with `--min-nodes 4` | 80; 79, 81 | 83.5 | Met. The target's model has those four nodes |
+| The step, on the 2 nodes that the job holds by default | **90; 92** | 83.5 | The model's least time is 68 s there, instead of 49. It is late 14 s into the rise, has its nodes 62 s later, and drains 44 s of lag at three times its load in about 24 s |
+| Six losses | **104, 112; 132** | 68.5 | At 0.9 the job is 4 to 5 s behind at rest, so the first loss makes it late. The start-up and one move take 70 s, and the drain 20 s more. In the run of 132 s, the fourth loss aborted the scale-up after 7.5 s |
+
+On the ramp, the nodes of a scale-up were cancelled while the policy measured the part that had fitted the ready ones, and requested again a second later. A claim now lasts through that measurement.
+The later traces show no cancellation, but no gain either, since it concerned 3 of 24 nodes.
+
+Simulated, the largest job at a stated 0.9 is late for **249 s** when it loses 4 of 306 nodes, and takes 430 nodes. Release 0.5 gave 164 s on 461, in its own simulator. The job is late from 65 s before the loss,
+because the model cannot sustain 0.9. Most nodes are requested once it is late, and start in 120 s. Their state then loads in two moves of 66 and 47 s.
+
 ## What failed
 
+- Forecasting a backlog as soon as the load exceeds the slots by a quarter, before there is any lag, made the simulated step 82 s late instead of 80, in more moves (three seeds).
 - Three times the size for every backlog, without the lower multiple for load above the mean, took 408 nodes for a fiftyfold rise, against a limit of 400. Three times the *load* as a
   minimum added 1.8% to the node time of a random spike, which broke its limit, and gained no lateness.
 - Forecasting that each loss repeats at its size made a loss of 40 of 630 nodes request 1,500. So did assuming 0.8 of the slots for every job with lost workers.
   Both effects are now counted in single nodes, so they vanish for a wide job.
 - Keeping every node that a claim had requested, also once it was ready, added 50% to `long-backfill`. Keeping the starting ones after the load had fallen added 10% to a random spike.
 - Expecting further losses for every job requested 8 nodes for a loss that the survivors cleared within 15 s. Now only a job that cannot catch up expects them.
-- Evaluating jobs during a cycle was again not built. A wide job's search would have to run on a copy of the ledger, and each of eight callers would need a third outcome besides success and failure.
+- Evaluating jobs during a cycle was [built later](interleaved-planning.md), in another way. A wide job's search would have to run on a copy of the ledger, and each of eight callers would need a third outcome besides success and failure.
   What delayed other jobs more was the pause after a cycle, of four times its duration: up to 3 s after a search of 0.8 s. It now follows the median of five cycles.

@@ -64,7 +64,7 @@ The first version stopped no job. A trial with 1,000 one-subtask jobs on one nod
 
 A start may overcommit slots, so the first rule, "stop jobs for one that cannot start", never fired in a cluster that lacked only CPU: the job started, and was late. Hence the rule for overloaded nodes.
 Victims stop at different times, so lower priorities start nothing until the favoured job has; otherwise the first victim takes the room back. A job that wants more subtasks preempts nobody, since its demand has no bound.
-The simulator does not apply preemptions.
+The simulator does not apply preemptions. A seeded test of the control loop interleaves them with submissions, deletions, changes of priority, lost nodes, failovers, dropped requests and slow stops.
 
 With it, the same trial ran 10 of 10, then 30 of 30 within 24 s, and 30 of 30 within 30 s of the cold start (measured, one run each). The 18 promoted jobs displaced 48, since an unmeasured worker reserves 64 MiB and a measured one 22;
 29 of them ran again within 25 s. The first cold start took 80 s: coordinators had restarted jobs of any priority, the full node then refused a start, and a refusing node is avoided for 60 s. So stalled jobs of lower priorities are now preempted at once.
