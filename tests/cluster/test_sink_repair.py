@@ -87,6 +87,10 @@ def test_new_destination_waits_for_a_decision_on_output_that_the_previous_one_ma
         for value in (0, 1):
             cluster.append_records([{"id": value}])
             wait_until(lambda count=value + 1: len(read_ids("old")) == count)
+        # A file is visible before its publication ends. The same thread then reads this line.
+        with open(tmp_path / "input/events.jsonl", "a") as file:
+            file.write("{malformed\n")
+        wait_until(lambda: cluster.get_status()["dead_letter_count"], interval_s=0.5)
         (tmp_path / "old").rename(tmp_path / "unmounted")
         (tmp_path / "old").touch()
         cluster.append_records([{"id": 2}])

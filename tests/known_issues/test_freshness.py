@@ -17,7 +17,7 @@ def simulate_max_lag_s(directory, **keys):
     return Simulation(create_scenario(directory, **keys)).run_to_end().freshness_s.max()
 
 
-def simulate_busy_job(directory, events):
+def simulate_busy_job(directory, events, state_bytes_per_key=10_000):
     """Return the highest lag of a job with 210 GB of state on about 16 machines of one core."""
     return simulate_max_lag_s(
         directory,
@@ -26,7 +26,7 @@ def simulate_busy_job(directory, events):
         events=events,
         cluster={"max_nodes": 24, "slots_per_node": 1, "disk_per_node_mb": 22_000, **SHARED_HOSTS},
         source={"peak_rate": 8000, "key_count": 21 * 10**6, "zipf_exponent": 0},
-        counter={"cost_us": 1400, "state_bytes_per_key": 10_000, "preload_state": True},
+        counter={"cost_us": 1400, "state_bytes_per_key": state_bytes_per_key, "preload_state": True},
         job={"key_groups": 1024},
     )
 
@@ -58,9 +58,15 @@ def test_hot_key_leaves_a_slow_node_that_runs_its_whole_operator(tmp_path):
     assert simulate_slow_node(tmp_path, slots_per_node=4).freshness_s[-1] <= TARGET_S
 
 
+@pytest.mark.parametrize(("factor", "ramp_s", "state_bytes_per_key"), [(1.27, 60, 10_000), (1.5, 90, 100)])
+def test_job_stays_fresh_through_a_small_scale_up_or_with_small_state(tmp_path, factor, ramp_s, state_bytes_per_key):
+    events = [build_event(30, "scale_traffic", "events", factor, ramp_s=ramp_s)]
+    assert simulate_busy_job(tmp_path, events, state_bytes_per_key) <= TARGET_S
+
+
 @pytest.mark.xfail(reason="Moving large state makes a busy job late", strict=True, raises=AssertionError)
 def test_large_state_stays_fresh_through_a_scale_up(tmp_path):
-    events = [build_event(30, "scale_traffic", "events", 1.27, ramp_s=60)]
+    events = [build_event(30, "scale_traffic", "events", 1.5, ramp_s=90)]
     assert simulate_busy_job(tmp_path, events) <= TARGET_S
 
 

@@ -67,7 +67,7 @@ def test_start_may_overcommit_cpu_but_a_rescale_may_not():
         with mock.patch.object(WorkerSet, "start_workers", autospec=True, side_effect=WorkerSet.start_workers) as spy:
             cluster.run_rescale(placement)
             wait_for_state(cluster, "running")
-        assert {call.args[-1] for call in spy.call_args_list} == {expected}
+        assert {call.args[5] for call in spy.call_args_list} == {expected}  # is_required
 
 
 def test_live_rescale_keeps_the_attempt_and_releases_unused_workers(cluster):

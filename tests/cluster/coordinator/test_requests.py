@@ -27,7 +27,7 @@ def test_request_that_a_restored_record_repeats_gets_no_second_outcome(cluster):
 def test_agents_are_told_whether_a_request_is_required(cluster, is_required):
     with mock.patch.object(WorkerSet, "start_workers", autospec=True, side_effect=WorkerSet.start_workers) as start:
         cluster.run_rescale(LARGER_PLACEMENT, is_required=is_required)
-    assert start.call_args.args[-1] == is_required
+    assert start.call_args.args[5] == is_required
 
 
 def test_new_workers_reserve_the_measured_memory(cluster):
