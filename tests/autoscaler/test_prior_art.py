@@ -226,6 +226,13 @@ def test_brief_cost_of_one_group_causes_no_small_scale_up_on_uneven_nodes(speed_
     assert job.run_for(60).parallelism["store"] > 3
 
 
+@pytest.mark.parametrize(("state_bytes", "is_large"), [(0, False), (40 * 10**9, True)])
+def test_scale_up_with_large_state_covers_a_daily_rise_during_its_transfer(state_bytes, is_large):
+    rates = {"events": lambda time_s: 10_000 + 5 * time_s}
+    job = FluidJob(rates=rates, gauges={"sessions": {"state_bytes": state_bytes}}).run_for(200)
+    assert (job.get_history("sessions")[0] >= 11) == is_large
+
+
 def test_scale_down_stops_at_the_size_that_fits_the_state():
     environment = Environment(build_timing(60), disk_per_node_bytes=400e6)
     job = FluidJob(environment=environment, rates={"events": 500}, gauges={"sessions": {"state_bytes": 1_200_000_000}})

@@ -10,9 +10,11 @@ from streamscale.autoscaler.daily_pattern import BINS_PER_DAY
 from streamscale.autoscaler.decision import Constraint, Headroom
 from streamscale.autoscaler.estimate import Estimate
 from streamscale.autoscaler.holds import MAX_RECURRENCE_COUNT, compute_budget_s
+from streamscale.autoscaler.settings import DEFAULT_TARGET_UTILIZATION
 from streamscale.autoscaler.source_risk import SourceRisk
 from streamscale.autoscaler.timing import MIN_MEASURED_S
 from streamscale.autoscaler.trend import Trend
+from streamscale.autoscaler.utilization import MAX_GROWTH_PER_DAY
 from streamscale.graph.transfer import estimate_transfer_s
 
 # A rescale without a costly pause leads the trend by at most this fraction of the rate.
@@ -84,6 +86,9 @@ def forecast_demand(
             trend = replace(trend, slope=2 * trend.slope, slope_margin=2 * trend.slope_margin)
             trend_rate = max(trend_rate, trend.predict_rate(horizon_s))
         trend_rate = max(trend_rate, _get_loading_rate(config, estimate, source.trend, headroom))
+        # A small scale-up loads its state as long as a large one, and a rise that has just begun can accelerate.
+        transfer_s = estimate_transfer_s(estimate.subtask_state_bytes, DEFAULT_TARGET_UTILIZATION)
+        trend_rate = max(trend_rate, trend.rate * min(1 + MAX_GROWTH_PER_DAY * 2 * transfer_s / timing.day_s, 1.5))
     else:
         trend_rate = trend.rate * max(1 - step, 1 / math.sqrt(band_ratio))
 
