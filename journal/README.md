@@ -71,6 +71,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Rescaling 210 GB on small machines](large-state.md)
 - [The controller on uneven machines](uneven-machines.md)
 - [Moves that made a job late](needless-moves.md)
+- [Fewer and lighter moves of a wide job](costly-moves.md)
 - [Node speeds: measured directly, and only the lasting ones](lasting-speeds.md)
 - [What makes a rescale and a recovery short](live-rescale.md)
 - [The live saving](live-saving.md)

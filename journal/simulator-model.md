@@ -64,3 +64,21 @@ The last row compares commits 15 minutes apart. The others use the final source.
 The causes were not isolated. At 3,000 subtasks the real job was late for 10% of the time even outside its faults, and a rescale took 4 to 8 s
 where the model takes 2. Two of the three `many-keys` runs were already 21 and 29 s behind before the fault: those machines saturated at a
 utilization of 0.76, with unequal processors and a tunnelled network on their only core. The model has neither. No constant was fitted to these runs.
+
+## Wide jobs on shared hosts
+
+Measured loads exceeded the model's by 6% in `noisy-peak` and 7% in a tenth of the largest job. The excess stayed at a fifth of the rate, and was largest in wide groups, so it is a cost of each epoch:
+0.5 ms for each subtask of the group, up to 12. A rescale also waits one transit of a checkpoint for the state's size, and four for the shifts that fill added subtasks. The controller's withdrawals now take effect.
+
+| `noisy-peak` | Measured, five runs on idle hosts, from column 0 | Simulated before | Now, from columns 0, 20 and 40 |
+| --- | --- | --- | --- |
+| Node seconds | 10,119 to 10,811 | 10,005 | 10,817; 10,920; 10,851 |
+| Seconds over the target | 0 to 30 | 0 | 8; 20; 7 |
+| Most seconds behind | 4.9 to 9.2 | 4.9 | 7.4; 8.1; 7.0 |
+| The large scale-up | 23 to 33 s | 5 s | 16 s |
+
+The constants were fitted to that scenario. Column 20 was measured afterwards: 10,841 node seconds, 25 s over, and 12.3 s behind. On VMs, busy workers loaded 13 to 16 MB/s, which is a `transfer_cpu_factor` of 4 to 6.
+
+**The additions are not applied everywhere.** Equal machines probably have the same cost, but were not measured at this width, and it would put `largest-job-auto` over its limit.
+With `host_pause_s`, which was fitted without them, they remove the simulated gain of [leaving stragglers](straggler-nodes.md) in one run of 120 s. So that gain depends on short moves, and is unconfirmed.
+Planning time is not modelled, and the runs on VMs were not replayed with their own speeds.
