@@ -168,6 +168,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The promise check with shifts](promise-check-shifts.md)
 - [The promise check after the file source's rewrite, with a review of changed tests](promise-check-features.md)
 - [The promise check after early processing, warm copies and continued loans](promise-check-early-processing.md)
+- [The promise check and the black-box cases before release 0.6](promise-check-release.md)
 - [Tuning the policy on random scenarios](random-scenarios.md)
 - [Time over the target after a lost node](recovery-time.md)
 - [Review of the tests that were removed after 0.5](removed-tests.md)
