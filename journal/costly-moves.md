@@ -47,6 +47,8 @@ Measured on a 32-core machine, with right output. The engine changed at the same
   the day takes 57 to 59 nodes and is 92 to 97% fresh. That saves 22 to 25% against 76 nodes of full speed, or about 36% against the 90 that its load needs at 0.75. A scale-up cannot be enlarged while it fills.
 - **Two days at the full size.** On equal machines, the only late period of 15 s or more in the first 160,830 s was the loss of 40 nodes: 180 s, of a budget of 173. It was three periods and 490 s. That run precedes the confirmation and the growth during transfers, and was stopped before it gave a saving.
   More headroom would exceed the limit of `largest-job-auto`, which has 0.2% left.
+- **Two days of a tenth, on measured speeds.** The final code is 62 s late instead of 296, within the budget of 173. It saves 31% against 76 nodes of full speed, instead of 37%, and 38% against 85 at their mean speed.
+  The model's load is now 7% higher, which the static size omits. The two causes were not separated.
 
 ## Two suspected regressions
 
