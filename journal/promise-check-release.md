@@ -34,7 +34,7 @@ All 569 ran, on ba83287d, 50919cfb or eead06e8, and 554 passed. Three more passe
 
 | Failed case | Count | Account |
 | --- | --- | --- |
-| A failover to a replica without rows or cursors | 3 | The job [stalls with `--rewind lost_`](../docs/connectors.md#failovers-and-restores). One case printed the reason; the others have the same history |
+| A failover to a replica without rows or cursors | 3 | The job [stalls with `--rewind lost_`](../docs/connectors/postgres.md#failovers-and-restores). One case printed the reason; the others have the same history |
 | A timer beside a silent partition | 2 | Only the watermark fires timers, and the changelog has the upgrade step |
 | Equal times in two partitions | 1 | Their order [depends on timing](../docs/jobs.md#replays) |
 | A deleted file through a rescale | 1 | The job fails and names it |
