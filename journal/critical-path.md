@@ -167,3 +167,5 @@ What stands in the way, worst first:
 11. Once a late source no longer lengthens the epochs, do the tails of 176 machines and one coordinator leave the full width within 5 s? A quarter of the state answers that with a third of the store machines.
 12. An eviction has never run on VMs. With real CPU cost, does the tenth leave a machine that is stopped for 60% of the time, and how late does that make it? What does a destroyed machine cost it now?
 13. Does an eviction complete on real processes, and how soon? One VM of 32 cores runs `noisy-peak` with two lasting stragglers.
+14. On the final source: does the full size, with 2 TB, stay within 5 s, and what does a destroyed machine cost it?
+15. Does a tenth save 40% through a day of 30 minutes with default settings, and stay fresh? And beside it, on machines of their own, the 4,000 jobs?
