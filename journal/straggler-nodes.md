@@ -62,5 +62,5 @@ The job fell 11 and 12 s behind. In the traced run, the first shift came 9 s aft
 - Within 2 s the window held 20 epochs. The shifts among them had been decided before the slow node's samples arrived, and no later epoch could start.
 - The slow node had a source. Once that was behind, it read its full limit in each epoch, which took 0.43 s.
 
-No eviction came in either run. The mean of 10 s needs 12 s to fall below 0.49, and another move had started by then, so **an eviction has only run in simulations and tests**.
+No eviction came in either run. The mean of 10 s needs 12 s to fall below 0.49, and another move had started by then, so none was chosen. One has since [run at the full size](full-size-release.md), in 81 s.
 A source that limits its reads by its own time per record would keep the epochs moving. That is not built.
