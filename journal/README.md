@@ -157,6 +157,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The engine's own CPU time](engine-cpu.md)
 - [Random faults under load](fault-campaign.md)
 - [Fault runs before the term-keyed log](fault-runs.md)
+- [Release 0.6 against 0.5 and the first version](release-comparison.md)
+- [Results of releases 0.1 to 0.5](earlier-results.md)
 - [Results of the first round](first-round-results.md)
 - [The largest job at full size: where the time went at 90de64f5](full-size-baseline.md)
 - [The largest job for release 0.6: where the time goes](full-size-release.md)
