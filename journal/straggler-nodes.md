@@ -50,7 +50,7 @@ At the full width, one VM lost 3 of its 6 cores. The job was 5 to 7 s behind for
 Its busiest group had a load of 0.71. The stragglers' own variation lowers the saturation against which that is compared, so presumably it showed no idle capacity; the log does not have that figure.
 A run on real processes then showed a second cause, which may be the only one. Every other evaluation has no new load, and its time was dropped, so the job had to be late for 10 s without a break, not 5 s.
 
-A load below 0.8 now always counts as idle capacity, and the evidence starts at 0.7 of the freshness target, since the move takes about 10 s.
+A load below 0.8 now always counts as idle capacity, and the evidence starts at 0.7 of the freshness target, since the move takes 10 s or more.
 Deciding after 2.5 s of evidence instead of 5 s was worse, since fewer stragglers were known by then: a backlog of 7.8 M events instead of 5.3 M in one of five simulated cases.
 A move in flight still delays an eviction. In a tenth, a scale-up did so for 110 s (measured).
 

@@ -37,7 +37,7 @@ _EVICTION_INTERVAL_RATIO = 2.0
 _MAX_SLOWEST_SPEED = SLOW_NODE_SPEED**2
 # What a job reaches on noisy hosts. If no node can be replaced, further evictions must leave it enough for its load.
 _MAX_UTILIZATION = 0.8
-# Of the freshness target. An eviction takes about 10 s, in which a job that is this far behind can become late.
+# Of the freshness target. An eviction takes 10 s or more, in which a job that is this far behind can become late.
 _ENDANGERED_FRACTION = 0.7
 
 
