@@ -162,6 +162,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Results of the first round](first-round-results.md)
 - [The largest job at full size: where the time went at 90de64f5](full-size-baseline.md)
 - [The largest job for release 0.6: where the time goes](full-size-release.md)
+- [4,000 jobs for release 0.6: where the time goes](fleet-release.md)
 - [Review of the loosened tests K48 to K55](loosened-tests.md)
 - [Many machines](many-machines.md)
 - [A trial as a new user](new-user-trial.md)

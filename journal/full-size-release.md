@@ -65,3 +65,22 @@ The last worker of a keyed stage mostly had fewer records than the median, and h
    It was 2.2 s on quiet hosts, and 3.9 s with four VMs that each lost a core. Those are too fast for an eviction.
 3. **The coordinator's core is full** at this width: up to 1.04 cores, with stalls of up to 0.8 s in the steady period. Its profile is [flat](late-source.md#what-was-tried-beside-it), so only a second process would help.
 4. **A start under full load loses 6 to 14 s** on noisy hosts. No speed is known before the first records, so the initial shares are equal, and the first shifts ordered 11.5 GB of warm copies within 10 s.
+
+## A day of a tenth
+
+Real CPU cost and 202 GB, with default settings, on up to 97 VMs: a day in 30 minutes, from 20:00 (0c24bb5a). All 144,226,308 events were right.
+**It misses both targets: within 5 s for 66% of the time, at most 23 s behind, and 65.1 nodes on average.** At the measured 1.74 ms per event, sizing for the peak at 0.75 takes 87 nodes, so that saves 25%.
+
+| Move at | Subtasks | GB | Seconds | Meanwhile |
+| --- | --- | --- | --- | --- |
+| 6 s | 320 to 388 | 34 | 153 | Up to 13 s behind. From 90 s on it was fresh at the peak, with a p99 of 3.7 s |
+| 195 s | To 286 | 53 | 277 | The input fell to a quarter of the peak, on all 97 nodes |
+| 475 s | To 87 | 145 | 220 | The night passed on 74 nodes |
+| 720 s | To 92 | 9 | 134 | The morning rise began |
+| 858 s | To 142 | 73 | 347 | Up to 23 s behind |
+| 1,210 s | To 191 | 54 | 302 | Up to 13 s behind |
+| 1,516 s | To 202 | 11 | 49 | An eighth move followed, and had not ended with the run |
+
+**What stands in the way is the duration of the moves.** They followed each other almost without a pause, and the longest took 4.6 hours of that day, since the day is compressed 48 times and the transfers are not.
+The whole job moved only 70 to 660 MB/s, presumably because a prefetch yields to its workers' tasks. Nodes are released only when a move ends, and no move can change its target.
+A day in real time would give the same moves 48 times as long, but none was run. The simulator had predicted 57 to 59 nodes and 59 to 135 s late, where the run was 614 s late.
