@@ -173,6 +173,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The promise check after the file source's rewrite, with a review of changed tests](promise-check-features.md)
 - [The promise check after early processing, warm copies and continued loans](promise-check-early-processing.md)
 - [The promise check and the black-box cases before release 0.6](promise-check-release.md)
+- [The final promise check of release 0.6](promise-check-final.md)
 - [The promises of release 0.6, and what covers each](promise-coverage.md)
 - [Tuning the policy on random scenarios](random-scenarios.md)
 - [Time over the target after a lost node](recovery-time.md)
