@@ -74,9 +74,10 @@ which holds the new size for 12 minutes, although two thirds of it were for the 
 | --- | --- | --- |
 | The fleet's whole day with the stall, on 8 cores of a busy machine, once each | 8,967; late for 25 s | 9,087; 26 s |
 | `commuter`, on 4 cores of a busy machine | **2,745; 2,794; 2,781**; late for **14; 23; 21 s** | Not run |
+| `commuter`, all four runs at once on 8 cores each of a VM that lost about one core to its host | 2,415; 2,627. Late for 0 and **4 s** | 2,682; 2,536. Late for 0.1 and 0 s |
 | `commuter`; `deep-day`, simulated | **2,463**; 1,835 | 2,435; 1,877 |
 
-The runs of `commuter` cannot separate the last changes of the policy from the lack of cores.
+Side by side, the two releases do not differ beyond the spread of their runs. So the runs on 4 cores probably lacked cores.
 
 Both short fleet days of 0.6 also reported about 690 differing rows. A shorter run showed rows missing only from the last 3 s of the catalog join, and none that was wrong.
 A silent partition now [holds the watermark](timer-watermarks.md) at the end of the input, so the benchmark appends a last catalog record. The whole day then had no difference.

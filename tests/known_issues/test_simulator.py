@@ -6,7 +6,7 @@ from streamscale.scenario.reader import read_scenario
 from streamscale.scenario.report import build_report
 from streamscale.scenario.simulator.run import Simulation
 
-MEASURED_OVER_TARGET_S = 226  # with release 0.3; see docs/results.md
+MEASURED_OVER_TARGET_S = 226  # with release 0.3; see journal/earlier-results.md
 
 
 @pytest.mark.xfail(reason="The simulator understates the lag after a fault", strict=True, raises=AssertionError)
