@@ -2,7 +2,7 @@
 
 An independent check of ffe4fcf1, by a model that wrote none of the code. All figures are measured. The [method](promise-check-method.md), its limits and its workload were not changed, and no seed ran twice.
 
-**No seed passed.** No run showed a wrong, repeated or reordered record, or one that the store had lost. But 20 cores were too few: they were saturated throughout, so these runs say little about freshness and liveness.
+**None of the nine seeds passed;** [two later ones](#two-seeds-with-enough-cores), with enough cores, did. No run showed a wrong, repeated or reordered record, or one that the store had lost. But 20 cores were too few: they were saturated throughout, so these runs say little about freshness and liveness.
 In two seeds the oracle reports lost records, because readers died when the machine ran out of thread IDs.
 
 | Seed | At once | CPU, median | Output records | Output checks | Liveness | Timing | Slowest catch-up |
@@ -41,7 +41,7 @@ The recording keeps only checksums of a final `read`, so **the content of the la
 
 | Violation | Count | Cause |
 | --- | --- | --- |
-| A job needed over 90 s to catch up, or to finish its backlog | 20 | The backlogs grew on saturated cores, and all were processed. `relay` also has the [moving slowdown](moving-slowdown.md). Whether idle cores would pass is not shown |
+| A job needed over 90 s to catch up, or to finish its backlog | 20 | The backlogs grew on saturated cores, and all were processed. `relay` also has the [moving slowdown](moving-slowdown.md). The two later seeds had none |
 | A reader exited | 7 | The thread IDs |
 | `status` understated the lag | 35 | Two episodes, of up to 22 and 54 s, are **a bug**, below. The other samples that were printed are of PostgreSQL or `relay`, are about 2 s too low, and were not traced |
 | Gaps in output, of up to 52 s | 79 | Three episodes of seeds 11002, 11003 and 11007 had requests to MinIO that timed out while it had no fault. In 11001, `pipeline` waited 16 s for rows that the preceding failover had lost. In 11009, a paused zone was detected after 10 s, as documented for most nodes. The others were not traced |
@@ -50,6 +50,17 @@ The recording keeps only checksums of a final `read`, so **the content of the la
 
 **The bug:** a new controller has no earlier figure for a job. If the coordinator cannot read the job's log either, its summary has none, and `TrackedJob` counts from 0.
 The job is shown as `stalled`, and the figure is right again once the log is read. No output is affected. The source was frozen, so the [manual](../docs/guarantees.md#freshness) states it.
+
+## Two seeds with enough cores
+
+Two new seeds then ran on the same commit, at the same rate, on 8 cores each. They were started by the author of the shifts, with the check unchanged, and no other seed was tried. The test suite used the machine's other 16 cores.
+
+| Seed | CPU, median | Faults | Output records | Violations of correctness, liveness or timing | Slowest catch-up |
+| --- | --- | --- | --- | --- | --- |
+| 11101 | 68% | 112 | 3.5 million | None | `autoscaled`, 58 s |
+| 11102 | 66% | 112 | 2.9 million | None | `catalog` and `ledger`, 2.2 s |
+
+That supports saturation as the cause of most violations above, but does not trace them.
 
 ## Tests of the last changes
 
